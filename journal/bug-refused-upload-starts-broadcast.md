@@ -7,7 +7,8 @@
 **Cause.** A first upload starts its broadcast with a swap, and is saved afterwards. If the owner learned of the new key in between, it refused the upload and kept the broadcast until its timeout.
 
 **Fix.** The owner then cancels the start: it takes the stream offline, unless that broadcast has a segment. The ID is not recorded as ended, so the publisher can repeat the upload with the new key.
-In the same case none of 21 streams with a 401 stayed live, and each repeat got 201.
+The first version canceled only in the attempt that had started the broadcast. An independent, model-run test still saw live streams, and three repetitions had 15 among 105 with a 401.
+Now every attempt that a holder refuses for its key cancels. In three runs none of 96 stayed live, and each repeat got 201.
 A swap that compares the key was considered and not built, because the key can also change between the swap and the save.
 
 **Cost.** One more swap in that race. The stream is live between the two swaps, and until the timeout if the owner or etcd fails just then, like any broadcast whose first save fails. The key was valid when the upload arrived.

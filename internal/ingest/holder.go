@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,6 +35,9 @@ type localHolder struct{ service *Service }
 func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest, _ ...grpc.CallOption) (*ingestpb.SubmitResponse, error) {
 	s := h.service
 	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
+		if !request.End { // An earlier attempt of this request, here or at another server, may have started the broadcast.
+			s.cancelStart(request.Stream, request.BroadcastId)
+		}
 		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(api.NewInvalidKeyProblem(request.Stream))}, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("verify the key of stream %q: %w", request.Stream, err)
@@ -69,11 +71,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 			if err := s.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
 				return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
 			}
-			response, err := h.SubmitUpload(ctx, request)
-			if response.GetProblem().GetStatus() == http.StatusUnauthorized && !request.End && outcome.Record.BroadcastID == request.BroadcastId {
-				s.cancelStart(request.Stream, request.BroadcastId)
-			}
-			return response, err
+			return h.SubmitUpload(ctx, request)
 		}
 		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
 			return nil, err

@@ -43,7 +43,11 @@ type revokingMetadata struct {
 	Metadata
 	isRevoked, isKeyReplaced *atomic.Bool
 	swapDelay                time.Duration
+	// loadErr, unless nil, ends the attempt that has started the broadcast, so a later attempt gets the 401.
+	loadErr error
 }
+
+func (m revokingMetadata) LoadKey(context.Context, string) error { return m.loadErr }
 
 func (m revokingMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
 	m.isRevoked.CompareAndSwap(false, record.BroadcastID == "revoked")
@@ -66,11 +70,15 @@ func TestFirstUploadThatGets401LeavesNoLiveBroadcast(t *testing.T) {
 	for _, test := range []struct {
 		earlierCount uint64
 		swapDelay    time.Duration
-	}{{0, 0}, {1, 0}, {0, 300 * time.Millisecond}, {1, 300 * time.Millisecond}} {
+		loadErr      error
+	}{
+		{0, 0, nil}, {1, 0, nil}, {0, 300 * time.Millisecond, nil}, {1, 300 * time.Millisecond, nil},
+		{0, 0, context.DeadlineExceeded}, {1, 0, context.DeadlineExceeded},
+	} {
 		runInBubble(t, func(t *testing.T) {
 			c, isRevoked, isKeyReplaced := startCluster(t, 1, 2), new(atomic.Bool), new(atomic.Bool)
 			c.changeOptions = func(options *Options) {
-				options.Metadata = revokingMetadata{options.Metadata, isRevoked, isKeyReplaced, test.swapDelay}
+				options.Metadata = revokingMetadata{options.Metadata, isRevoked, isKeyReplaced, test.swapDelay, test.loadErr}
 			}
 			for index, server := range c.servers {
 				server.stop()
