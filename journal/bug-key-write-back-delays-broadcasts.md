@@ -19,4 +19,6 @@
 **Open.** The wait still grows with the retained keys, which are never pruned. With over eight servers, each also still lists the takedowns, 2,000 in each round trip.
 Omitting the keys that a server wrote during the fence was considered and not built: the restore may run on another volume than the one that received them, and a revoked key would then save.
 
+**Failed attempt.** Listing all orders instead of reading each removed the transactions that the test counts, but not the growth: 4,100 keys took six range requests, and the list also has the keys that were never replaced.
+
 **Tests.** `TestWriteBackChecksThousandsOfKeysInOneRoundTrip`. `TestWriteBackTimeIsIndependentOfTheKeysThatEtcdHas` is the expected failure.

@@ -9,6 +9,6 @@ and later restored the backup. That key got 401 in both runs, and the command li
 
 **Failed attempt.** Giving the deletion order 1 left a taken-down key valid in `TestRetainedTakedownRevokesOnlyAnEarlierKey`, and did not recover this key either.
 
-**Considered, not built.** Letting the backup's key replace a deletion of order 2 would also undo an earlier restore's revocation of two ambiguous keys, which is stored identically. Telling them apart needs a new stored value.
+**Second failed attempt.** Letting the backup's key replace a deletion of order 2 passed the test. But a restore stores its revocation of two ambiguous keys identically, and repeating that restore then revived the older key. Telling them apart needs a new stored value, which was not built.
 
 **Test.** `TestSecondRestoreKeepsAKeyThatFollowedATakedownWithoutAnOrder` is the expected failure.

@@ -14,4 +14,6 @@ raises to 1, and below every key of this release.
 **Open.** During an upgrade, a directory node of 074a7c2 can take down a key of this release. Until the last directory node is upgraded, the files are the same as for a key that followed
 the takedown, so it stays valid. `TestRetainedTakedownRevokesItsKeyWithoutAComparableOrder` is the expected failure.
 
+**Failed attempt.** Giving a takedown of 074a7c2 the last order before the restore revoked that key. It also revoked a valid key from after the upgrade, in `TestRetainedTakedownRevokesOnlyAnEarlierKey`.
+
 **Tests.** `TestStoredTakedownRevokesItsKeyAfterARestore`, `TestRetainedTakedownRevokesOnlyAnEarlierKey`.

@@ -56,7 +56,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | 19 of about 37,000 reloads took 2.5 to 3.0 s, above the watch page's timeout. The 15 that were traced included a redirect | Five runs with faults at 12338f5 |
 | Seven playlists lost `EXT-X-ENDLIST`, although the holders never restarted together. The six that were traced followed a move | The same runs. [One cause is reproduced and fixed](bug-endlist-withdrawn.md#at-another-server). Two further runs of that workload before the fix, and two after it, lost no tag |
 | Two new, empty servers completed the majority of a holder that had missed a takedown | Once, after 0abbdba. [Fixed](bug-missed-takedown-after-etcd-loss.md#a-majority-was-not-sufficient): no majority ends the wait |
-| A restore may start while a server still lists a large table of takedowns, because that causes no write | By reading, at f640765 |
+| A restore may start while a server still lists a large table of takedowns, because that causes no write | By reading, at f640765. Not reproduced in one run with 30,000 takedowns, an old copy of etcd and a round trip of 200 ms: etcd got all five later takedowns |
 | With 600 concurrent callers, takedowns almost stopped after about 16,700, and one failed for 60 s | Once at f640765, on busy cores. One repetition did not stall: 30,000 took about a minute, at a rate that fell from 860 to 440 per second. 997 calls got 503, and the slowest takedown needed 18.6 s with its repetitions. By reading, `ApplyTakedowns` and each write of `takedowns.json` copy the whole table |
 | 18 answers were late in partitions. Those that were read were refusals after 6.0 to 6.5 s | Seeds 4706 and 4709 at f640765. An error of the checker, which ignored redirects. In the two that were traced, the viewer's server redirected it within the 6 s, and the answer followed about 2 s later. With redirects counted, as the promise does, both records have no such violation, and no redirect that led back or took over 6 s |
 | A drain does not hand over `replaced-keys.json` | [Reproduced, and fixed for new servers](bug-replaced-servers-lose-revocations.md) |
