@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -38,4 +39,9 @@ func (c *Client) ExpireKnownServers(ids ...cluster.NodeID) {
 	c.retained.mu.Lock()
 	defer c.retained.mu.Unlock()
 	c.retained.keepServers(ids, -knownServerLifetime)
+}
+
+// AdvanceWriteBackTimer calls advanceWriteBackTimer for the last restore.
+func (c *Client) AdvanceWriteBackTimer(ctx context.Context, deadline *time.Time) (bool, error) {
+	return c.advanceWriteBackTimer(ctx, c.GetPosition().Generation.NumberFloor, deadline)
 }

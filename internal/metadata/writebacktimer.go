@@ -22,8 +22,9 @@ const (
 // runWriteBackTimer ends the wait for the former servers WriteBackTime after the first server of the restored cluster has registered.
 func (c *Client) runWriteBackTimer(ctx context.Context) {
 	floor := c.GetPosition().Generation.NumberFloor
+	var deadline time.Time
 	for ok := floor > 0 && c.WaitForRegistration(ctx) == nil; ok; ok = timing.SleepFor(ctx, LeaseRenewalInterval) {
-		if hasEnded, _ := c.advanceWriteBackTimer(ctx, floor); hasEnded { // The next call repeats a failed request.
+		if hasEnded, _ := c.advanceWriteBackTimer(ctx, floor, &deadline); hasEnded { // The next call repeats a failed request.
 			return
 		}
 	}
@@ -31,7 +32,9 @@ func (c *Client) runWriteBackTimer(ctx context.Context) {
 
 // advanceWriteBackTimer starts the timer of the restore with numberFloor, or revokes the lease of the awaited servers
 // after its expiry. hasEnded is true if that lease was already revoked.
-func (c *Client) advanceWriteBackTimer(ctx context.Context, numberFloor uint64) (hasEnded bool, err error) {
+//
+// Each election in etcd renews all leases, so the first call that finds the timer started also sets deadline, on the monotonic clock.
+func (c *Client) advanceWriteBackTimer(ctx context.Context, numberFloor uint64, deadline *time.Time) (hasEnded bool, err error) {
 	prefix := fmt.Sprintf("%s%d/", writeBackTimerPrefix, numberFloor)
 	startedKey, runningKey := prefix+"started", prefix+"running"
 	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(numberFloor)), clientv3.OpGet(startedKey), clientv3.OpGet(runningKey))
@@ -39,10 +42,13 @@ func (c *Client) advanceWriteBackTimer(ctx context.Context, numberFloor uint64) 
 		return false, err
 	}
 	awaitedLease, isStarted, isRunning := getLease(current.responses[0]), getModRevision(current.responses[1]) != 0, getModRevision(current.responses[2]) != 0
+	if isStarted && deadline.IsZero() {
+		*deadline = time.Now().Add(WriteBackTime)
+	}
 	switch {
 	case awaitedLease == clientv3.NoLease:
 		return true, nil
-	case isStarted && !isRunning:
+	case isStarted && (!isRunning || time.Now().After(*deadline)):
 		c.revokeLease(ctx, awaitedLease)
 	case !isStarted && c.self.Load().Role == cluster.RoleServer:
 		timerLease, err := c.endpoints.grantLease(ctx, WriteBackTime)

@@ -93,3 +93,25 @@ func TestBackupNamesTheAwaitedServers(t *testing.T) {
 		t.Errorf(`Servers = %v and ServerAddresses = %v, expected "first", and "late" with its address`, backup.Servers, backup.ServerAddresses)
 	}
 }
+
+func TestWriteBackTimeEndsWithoutTheExpiryOfItsLease(t *testing.T) {
+	t.Parallel()
+	startedAt := time.Now()
+	first, _ := startFirstServerLate(t)
+	var deadline time.Time
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if _, err := first.AdvanceWriteBackTimer(t.Context(), &deadline); err != nil || !deadline.IsZero() {
+			return err
+		}
+		return errors.New("deadline is zero")
+	})
+	if deadline.Sub(startedAt) < metadata.WriteBackTime || !getRecord(t, first, "s").IsProvisional {
+		t.Fatalf("deadline is %v after the start, expected a provisional record for %v", deadline.Sub(startedAt), metadata.WriteBackTime)
+	}
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if hasEnded, err := first.AdvanceWriteBackTimer(t.Context(), &startedAt); err != nil || hasEnded {
+			return err
+		}
+		return errors.New("servers are awaited after the deadline")
+	})
+}
