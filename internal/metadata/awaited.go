@@ -159,7 +159,8 @@ func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[clus
 }
 
 // awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or runWriteBackTimer ends the wait.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string) error {
+// If startsTimer is true, the WriteBackTime begins now.
+func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string, startsTimer bool) error {
 	lease, err := c.endpoints.grantLease(ctx, awaitedLeaseTTL)
 	if err != nil {
 		return err
@@ -167,6 +168,13 @@ func (c *Client) awaitServers(ctx context.Context, generation Generation, addres
 	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), generation.ID, clientv3.WithLease(lease.ID))}
 	for id, knownAddresses := range addresses {
 		writes = append(writes, buildAwaitedPuts(generation, id, lease.ID, knownAddresses...)...)
+	}
+	if startsTimer {
+		timerWrites, err := c.buildTimerStart(ctx, generation.NumberFloor, lease.ID)
+		if err != nil {
+			return err
+		}
+		writes = append(writes, timerWrites...)
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }

@@ -2,9 +2,12 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -35,8 +38,7 @@ func (c *Client) runWriteBackTimer(ctx context.Context) {
 //
 // Each election in etcd renews all leases, so the first call that finds the timer started also sets deadline, on the monotonic clock.
 func (c *Client) advanceWriteBackTimer(ctx context.Context, numberFloor uint64, deadline *time.Time) (hasEnded bool, err error) {
-	prefix := fmt.Sprintf("%s%d/", writeBackTimerPrefix, numberFloor)
-	startedKey, runningKey := prefix+"started", prefix+"running"
+	startedKey, runningKey := getWriteBackTimerKeys(numberFloor)
 	current, err := c.commitVerified(ctx, readAccess, clientv3.OpGet(getWriteBackKey(numberFloor)), clientv3.OpGet(startedKey), clientv3.OpGet(runningKey))
 	if err != nil {
 		return false, err
@@ -50,13 +52,44 @@ func (c *Client) advanceWriteBackTimer(ctx context.Context, numberFloor uint64, 
 		return true, nil
 	case isStarted && (!isRunning || time.Now().After(*deadline)):
 		c.revokeLease(ctx, awaitedLease)
-	case !isStarted && c.self.Load().Role == cluster.RoleServer:
-		timerLease, err := c.endpoints.grantLease(ctx, WriteBackTime)
+	case !isStarted && (c.self.Load().Role == cluster.RoleServer ||
+		slices.ContainsFunc(c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions), isLiveLegacyServer)):
+		writes, err := c.buildTimerStart(ctx, numberFloor, awaitedLease)
 		if err == nil {
-			_, err = c.commitVerified(ctx, writeAccess, newConditionalWrite(startedKey, 0,
-				clientv3.OpPut(startedKey, "", clientv3.WithLease(awaitedLease)), clientv3.OpPut(runningKey, "", clientv3.WithLease(timerLease.ID))))
+			_, err = c.commitVerified(ctx, writeAccess, newConditionalWrite(startedKey, 0, writes...))
 		}
 		return false, err
 	}
 	return false, nil
+}
+
+func getWriteBackTimerKeys(numberFloor uint64) (startedKey, runningKey string) {
+	prefix := fmt.Sprintf("%s%d/", writeBackTimerPrefix, numberFloor)
+	return prefix + "started", prefix + "running"
+}
+
+// buildTimerStart grants the lease of the timer of the restore with numberFloor, and returns the writes of its keys.
+func (c *Client) buildTimerStart(ctx context.Context, numberFloor uint64, awaitedLease clientv3.LeaseID) ([]clientv3.Op, error) {
+	timerLease, err := c.endpoints.grantLease(ctx, WriteBackTime)
+	if err != nil {
+		return nil, err
+	}
+	startedKey, runningKey := getWriteBackTimerKeys(numberFloor)
+	return []clientv3.Op{clientv3.OpPut(startedKey, "", clientv3.WithLease(awaitedLease)), clientv3.OpPut(runningKey, "", clientv3.WithLease(timerLease.ID))}, nil
+}
+
+// isLiveLegacyServer reports whether member is a live server of 074a7c2. It starts no timer, so the restore or another node must.
+func isLiveLegacyServer(member cluster.Member) bool {
+	return member.Live && member.Role == cluster.RoleServer && member.PrivacySummary == ""
+}
+
+// hasLiveLegacyServer reports whether isLiveLegacyServer is true for a member in etcd.
+func (m *Maintenance) hasLiveLegacyServer(ctx context.Context) (bool, error) {
+	members, _, memberErr := listValues[cluster.Member](ctx, m.client, memberPrefix)
+	leases, _, leaseErr := m.client.listPrefix(ctx, leasePrefix)
+	return slices.ContainsFunc(leases, func(lease *mvccpb.KeyValue) bool {
+		member := members[string(lease.Key[len(leasePrefix):])]
+		member.Live = true
+		return isLiveLegacyServer(member)
+	}), errors.Join(memberErr, leaseErr)
 }

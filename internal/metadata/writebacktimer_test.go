@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,4 +115,59 @@ func TestWriteBackTimeEndsWithoutTheExpiryOfItsLease(t *testing.T) {
 		}
 		return errors.New("servers are awaited after the deadline")
 	})
+}
+
+// registerServer writes the keys of a live server that never starts the timer. An empty privacySummary is that of 074a7c2.
+func registerServer(t *testing.T, maintenance *metadata.Maintenance, privacySummary string) {
+	t.Helper()
+	member := newMember("server")
+	member.PrivacySummary = privacySummary
+	requireSuccess(t, maintenance.PutLiveMember(t.Context(), member))
+}
+
+func TestWriteBackTimeStartsWithAServerOf074a7c2(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		privacySummary                         string
+		startsLate, hasDirectory, isKnownIssue bool
+		expected                               bool
+	}{
+		"it runs during the restore":              {expected: true},
+		"it starts beside an upgraded node":       {startsLate: true, hasDirectory: true, expected: true},
+		"it starts while no upgraded node runs":   {startsLate: true, expected: true, isKnownIssue: true},
+		"the lease is that of an upgraded server": {privacySummary: "{}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := metadatatest.StartEmptyEtcd(t, 1)
+			maintenance := openMaintenance(t, etcd)
+			if !test.startsLate {
+				registerServer(t, maintenance, test.privacySummary)
+			}
+			result, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: []cluster.NodeID{"server"}})
+			requireSuccess(t, err)
+			registerServer(t, maintenance, test.privacySummary)
+			checkTimer := func() error {
+				actual, err := maintenance.IsWriteBackTimerRunning(t.Context(), result.NumberFloor)
+				requireSuccess(t, err)
+				if actual != test.expected {
+					return fmt.Errorf("IsWriteBackTimerRunning = %t, expected %t", actual, test.expected)
+				}
+				return nil
+			}
+			if test.hasDirectory {
+				etcd.StartClient(t, cluster.Member{ID: "directory", Role: cluster.RoleDirectory, Region: "east", BootID: 7})
+				testwait.WaitUntil(t, time.Minute, checkTimer)
+			}
+			if err := checkTimer(); test.isKnownIssue {
+				knownissue.ExpectFailure(t, func(t testing.TB) {
+					if err != nil {
+						t.Error(err)
+					}
+				})
+			} else {
+				requireSuccess(t, err)
+			}
+		})
+	}
 }
