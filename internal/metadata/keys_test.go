@@ -77,6 +77,13 @@ func (k *keyLoss) runStep(step string) {
 		k.options.Position, k.options.RetainedKeys = metadata.Position{}, nil
 		k.startServer()
 		k.waitForRetention()
+	case "restart-new-server":
+		k.stop()
+		newOptions := k.options
+		newOptions.Position = metadata.Position{}
+		k.options.RetainedHistory, k.options.RetainedKeys = newClient(k.T, newOptions).GetRetainedHistory(), nil
+		k.startServer()
+		k.waitForRetention()
 	case "start":
 		k.startServer()
 	case "loss":
@@ -132,6 +139,8 @@ func TestNewestKeyOutlastsALoss(t *testing.T) {
 		"only a server has the second takedown":  {"key", "takedown", "key", "backup", "takedown", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
 		"the backup's takedown precedes the key": {"key", "takedown", "backup", "key", "key", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
 		"only a later server has the key":        {"key", "backup", "key", "replace-server", "stop", "loss", "restore", "start"},
+		"a server is replaced after a restore":   {"key", "backup", "key", "loss", "fence", "stop", "restore", "start", "replace-server", "stop", "loss", "restore", "start"},
+		"a new server restarts before its copy":  {"key", "backup", "key", "restart-new-server", "stop", "loss", "restore", "start"},
 		"the server starts after the restore":    {"key", "backup", "key", "stop", "loss", "restore", "start"},
 	} {
 		t.Run(name, func(t *testing.T) {
