@@ -7,6 +7,7 @@
 **Cause.** Only a lease of 315 s measured the wait, and a new leader gives every lease its whole TTL again.
 
 **Fix.** Each node also measures 315 s on its monotonic clock, from the first read that shows the started timer, and then ends the wait. That read follows the start, so the wait cannot end early.
+The same scenario then saved 316 s after the restore, and after 320 s and 321 s on loaded cores.
 
 **Limit.** By reading, the wait is still longer if every server and directory node restarts during it, and etcd also has an election.
 

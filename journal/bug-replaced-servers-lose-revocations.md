@@ -12,6 +12,13 @@
 
 **Test.** `TestNewestKeyOutlastsALoss`, "only a later server has the key".
 
-**Open.** A server with an existing `data-dir` copies nothing, also if a restart has interrupted its copy. So the removal of all servers that have a replacement still loses it, unless a new server has started since.
-By reading, the copy also omits a key that a restore has stored in a single write. A copy at every start was not tried: a restart of the fleet would list all keys once for each server.
+**Two gaps of that fix.** An independent, model-run test found both. They are the cases "a server is replaced after a restore" and "a new server restarts before its copy".
+
+| How it showed | Cause | Fix | On real processes |
+|---|---|---|---|
+| After a restore, the replacement of all servers and a second restore of the same backup, a revoked key got 201 and the current one 401 | A restore stores each order once, so replacements looked like first keys | The copy includes the keys from before the last restore | 401 and 201, in two runs |
+| A new server that restarted at once had 0 of 15,000 keys | Only a process without a position copied | `key_copy_pending` in `retained-history.json` lasts until the copy ends | 15,000 keys on both such servers |
+
+**Open.** A server with an existing `data-dir` copies nothing. So the removal of all servers that have a replacement still loses it, unless a new server has started since.
+By reading, a crash within 0.5 s of the start or end of the copy can still lose it, because the flag, the position and the keys are in three files. A copy at every start was not tried: a restart of the fleet would list all keys once for each server.
 `TestReplacementOutlastsTheServersThatRanDuringIt` is the expected failure.
