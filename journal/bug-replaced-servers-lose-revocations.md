@@ -8,7 +8,7 @@
 
 **Fix.** A server with a new `data-dir` copies its share of the keys whose order etcd has stored more than once. In the same run, all ten answers were then correct.
 
-**Cost.** Each new server lists all key orders once, in the background. That was not measured with many keys.
+**Cost.** Each new server lists all key orders once, in the background. After a restore, it also reads and stores its share of the first keys from before it. With 15,000 of them, the first save after the next restore took 2.7 s instead of 2.5 s, in one run each.
 
 **Test.** `TestNewestKeyOutlastsALoss`, "only a later server has the key".
 
