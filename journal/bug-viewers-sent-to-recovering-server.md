@@ -28,3 +28,14 @@ An independent, model-run test of this fix found them. Each of its reproductions
 | In a cluster that had once been restored, a server 300 ms from etcd left the entry list for a second after each start, or for a whole etcd outage, and logged a false warning | The flag was also set while an ordinary start read etcd | Flag and warning need a detected loss of data | `TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery` |
 | `bitlark drain` drained the only serving server, and 12 of 12 joins got `no-capacity` | Recovering servers counted as in service | A replacement must accept clients. A drain is therefore also refused if the others have a `bad-certificate` | `TestDrainDoesNotCountAServerThatAcceptsNoClients` |
 | The 503 renewed no token. By reading, neither did that of the privacy guard | The guards answer before the delivery service | Both renew it | `TestRefusalOfARecoveringServerRenewsTheToken`, `TestGuardRenewsTheTokenOnlyWithA503` |
+
+## A sequential start never ended
+
+**Found by** the reproduction of a private stream after a rollback of etcd. It starts one server at a time, and waits for each `/healthz`.
+Once a server awaited every former server, the first one never became healthy, and the script never started the second.
+
+**Fix.** A recovering server fails `/healthz` only while another live server accepts clients. A rolling restart still pauses before it stops those.
+
+**Cost.** If all servers recover, `/healthz` does not show it. Their state and warning in `bitlark status` do.
+
+**Test.** `TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes`. It takes over the check for 503 from `TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd`, whose lone server now answers 200.

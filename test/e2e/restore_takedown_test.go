@@ -188,7 +188,6 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	c.KillNode(holder.ID)
 	c.RestartNodes(holder.ID)
 	waitForSegmentStatus(http.StatusServiceUnavailable)
-	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, holder.URL+"/healthz", "", "")
 	waitForServerState(t, c, holder.ID, api.NodeRecovering)
 	if output := c.RunCommand("status"); !strings.Contains(output, "every former server") {
 		t.Errorf("status has no warning about the recovery:\n%s", output)
@@ -201,6 +200,27 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	}
 	waitForStatus(t, http.StatusOK, http.MethodGet, holder.URL+"/healthz", "", "")
 	waitForSegmentStatus(http.StatusOK)
+}
+
+func TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+	servers := c.ListIDs(cluster.RoleServer)
+	restarted, running, stopped := c.GetNode(servers[0]), servers[1], servers[2]
+	waitForStateFile(t, c, restarted.ID, "retained-history.json", stopped, true)
+	c.KillNode(etcdID)
+	c.KillNode(stopped)
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	waitForHistoryLostGaugeOf(t, c, []string{restarted.ID, running}, 1)
+
+	c.KillNode(restarted.ID)
+	c.RestartNodes(restarted.ID)
+	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
+	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, restarted.URL+"/healthz", "", "")
+	c.KillNode(running)
+	waitForStatus(t, http.StatusOK, http.MethodGet, restarted.URL+"/healthz", "", "")
+	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
 }
 
 func TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery(t *testing.T) {
