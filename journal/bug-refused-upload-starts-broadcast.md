@@ -7,8 +7,6 @@
 **Cause.** A first upload starts its broadcast with a swap, and is saved afterwards. If the owner learned of the new key in between, it refused the upload and kept the broadcast until its timeout.
 
 **Fix.** The owner then cancels the start: it takes the stream offline, unless that broadcast has a segment. The ID is not recorded as ended, so the publisher can repeat the upload with the new key.
-The first version canceled only in the attempt that had started the broadcast. An independent, model-run test still saw live streams, and three repetitions had 15 among 105 with a 401.
-Now every attempt that a holder refuses for its key cancels. In three runs none of 96 stayed live, and each repeat got 201.
 A swap that compares the key was considered and not built, because the key can also change between the swap and the save.
 
 **Cost.** One more swap in that race. The stream is live between the two swaps, and until the timeout if the owner or etcd fails just then, like any broadcast whose first save fails. The key was valid when the upload arrived.
@@ -21,4 +19,10 @@ A swap that compares the key was considered and not built, because the key can a
 
 **Fix.** The refusal waits for the swap. None of 28 streams then stayed live. The test has two cases with a slow swap. A cancellation without that wait passed two real runs, but failed the test, because it could precede the swap too.
 
-**Lead, by reading only.** If the swap names another owner, that one refuses the redirected upload at its first check of the key and cancels nothing. A cancellation there would be open to requests without any valid key.
+## A 401 in a later attempt
+
+Three repetitions of that test, before its fix, left 15 of 105 streams with a 401 live. Also, only the attempt that had started the broadcast canceled it, and not one after a redirect or an error.
+
+**Fix.** A holder that refuses an upload's key cancels if its record names that upload's broadcast. With both fixes, none of 98 streams stayed live in three runs. The test has two cases with a failed first attempt.
+
+**Cost.** A wrong key reaches a holder only if the receiving node cannot check it. If such a request names the current broadcast's ID before its first segment is saved, it cancels that start, and the next upload repeats it.

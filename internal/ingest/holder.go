@@ -35,7 +35,8 @@ type localHolder struct{ service *Service }
 func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitRequest, _ ...grpc.CallOption) (*ingestpb.SubmitResponse, error) {
 	s := h.service
 	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
-		if !request.End { // An earlier attempt of this request, here or at another server, may have started the broadcast.
+		// An earlier attempt of this request, here or at another server, may have started the broadcast.
+		if !request.End && s.getKnownRecord(request.Stream).BroadcastID == request.BroadcastId {
 			s.cancelStart(request.Stream, request.BroadcastId)
 		}
 		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(api.NewInvalidKeyProblem(request.Stream))}, nil
