@@ -1,9 +1,18 @@
-# A restart of all nodes gives admitted viewers' slots to new ones (open)
+# A restart of all nodes gave admitted viewers' slots to new ones
 
 **Found by** an independent, model-run test of restores on a full cluster. In three runs, 17, 10 and 11 of 37 admitted viewers got only `no-capacity` 30 to 38 s after a restore, while new ones played. Without waiting joins none did. 074a7c2 lost 15 of 103.
 
-**Cause.** Priority is kept in memory. A directory node detects a server's restart by its previous report, which it loses if it restarts too. Admitted viewers back off for 1 to 4 s, and new ones fill the servers within 0.7 s.
+**Cause.** Priority was kept in memory. A directory node detects a server's restart by its previous report, which it loses if it restarts too. Admitted viewers back off for 1 to 4 s, and new ones filled the servers within 0.7 s.
 
-**No fix was tried.** A server that had viewers could admit no new one for the longest backoff after it can serve again. It would have to store that it had any.
+**Fix.** A server stores its viewers' rate in `restart-reserve.json`, rounded up to 5% of its capacity. Its next run keeps that rate from new viewers, less each displaced viewer that it has served.
+The reserve ends after 6 s without a resume request, and after 30 s at most. Neither time runs while the server refuses playback after a loss of etcd's data.
 
-**Test.** `TestRestartedServerKeepsCapacityForItsReturningViewers` is an expected failure. An unused server stands for the restarted one, so a fix with stored state must also change its set-up.
+**Not built:** refusing every new viewer for 4 s. That also stops joins on a nearly empty cluster, and can end before the streams are live again.
+
+**Measured.** With the fix, 0 of 37 `bitlark watch` viewers lost their slots in each of two restores and two restarts of 5 s, and 0 of 104 API viewers in one restore. A simultaneous restore without it lost 17 of 37.
+
+**Cost.** If a crashed server's viewers have resumed elsewhere, their former share stays closed to new viewers for those 6 to 30 s. The file is written at most twice a second, when the rounded rate changes.
+
+**Limits.** A server with an empty disk reserves nothing. Nor does the reserve wait for viewers that reach no server in its first 6 s, as when they know only directory nodes that start later.
+
+**Tests.** `TestRestartedServerKeepsCapacityForItsReturningViewers`, `TestRestartedServerAdmitsNewViewersOutsideItsReserve` and `TestRestartReserveExpires`. They pass the rate on in memory; only the runs above covered the file.

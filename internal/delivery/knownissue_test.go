@@ -124,31 +124,3 @@ func TestRepetitionOfALostRequestIsRefusedWithoutAnAnnouncement(t *testing.T) {
 		})
 	}
 }
-
-// Server b has no slot and knows of no admission hold, as after a restart of all nodes.
-func TestRestartedServerKeepsCapacityForItsReturningViewers(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		link := replaceServer(f.joinViewers("a", 1)[0], "b")
-		for joinCount := 0; f.sendRequest(http.MethodGet, formatJoinURL("b")).Code == http.StatusOK; joinCount++ {
-			if joinCount > 1000 {
-				t.Fatalf("server b admitted %d viewers, expected a refusal", joinCount)
-			}
-		}
-		links := []string{link}
-		for response := f.sendRequest(http.MethodGet, formatJoinURL("a")); response.Code == http.StatusOK; response = f.sendRequest(http.MethodGet, formatJoinURL("a")) {
-			links = append(links, replaceServer(response.next, "b"))
-		}
-		f.saveSegment(testStream, testBitrateBps)
-		refusedCount := 0
-		for _, link := range links {
-			if f.sendRequest(http.MethodGet, link).Code == http.StatusServiceUnavailable {
-				refusedCount++
-			}
-		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if refusedCount > 0 {
-				t.Errorf("%d of %d returning viewers were refused, expected 0", refusedCount, len(links))
-			}
-		})
-	})
-}

@@ -60,6 +60,8 @@ type Options struct {
 	IsSaturated func() bool
 	// IsCongested is also true while only handshakes wait for CPU time.
 	IsCongested func() bool
+	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
+	IsRecovering func() bool
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr
@@ -144,6 +146,17 @@ func (s *Service) GetLoad() (load placement.ServerLoad) {
 		load = budget.GetLoad()
 	})
 	return load
+}
+
+// GetRestartReserveBps returns the rate that the server's next run must pass to SetRestartReserveBps.
+func (s *Service) GetRestartReserveBps() (reserveBps int64) {
+	s.slots.updateBudget(func(budget *admission.Budget) { reserveBps = budget.GetRestartReserveBps() })
+	return reserveBps
+}
+
+// SetRestartReserveBps keeps reserveBps from new viewers while those of the server's previous run return.
+func (s *Service) SetRestartReserveBps(reserveBps int64) {
+	s.slots.updateBudget(func(budget *admission.Budget) { budget.SetRestartReserveBps(reserveBps) })
 }
 
 // ListStreamLoads returns the audience of each stream that has one.

@@ -28,6 +28,8 @@ type slot struct {
 	// Guarded by slotTable.mu.
 	pendingSwitch pendingSwitch
 	isArriving    bool // Counted in audience.arrivingCount.
+	// isResuming is true from the admission of a displaced viewer until the first commit of its slot.
+	isResuming bool
 
 	mu         sync.Mutex // Guards the fields below. Lock order: slotTable.mu, mu, and the mu of a pending switch.
 	bitrateBps int64

@@ -53,6 +53,9 @@ func (t *slotTable) updateBudget(update func(*admission.Budget)) {
 // checkCapacity reports whether a viewer of kind may fit, and counts a refusal if it cannot.
 func (t *slotTable) checkCapacity(kind placement.ViewerKind) (hasCapacity bool) {
 	t.updateBudget(func(budget *admission.Budget) {
+		if kind == placement.ViewerDisplaced {
+			budget.RecordResumeRequest()
+		}
 		hasCapacity = budget.GetFreeBps(kind) > 0 || budget.AdmitViewer(kind, math.MaxInt64)
 	})
 	return hasCapacity
@@ -110,6 +113,10 @@ func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID,
 		}
 		committed.lease.CommitState(admission.LeaseActive)
 		t.endArrival(committed)
+		if committed.isResuming {
+			committed.isResuming = false
+			t.budget.RecordCompletedResume(committed.bitrateBps)
+		}
 		if committed.rank == 0 {
 			committed.rank = newRank()
 		}
@@ -135,6 +142,7 @@ func (t *slotTable) admitSlot(admitted *slot, session *Session) error {
 	} else {
 		admitted.audience.admittedCount++
 	}
+	admitted.isResuming = session.isResume()
 	t.restoreCredit(admitted)
 	t.linkSlot(admitted)
 	return nil

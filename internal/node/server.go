@@ -136,9 +136,13 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetExpiringRepairBps: s.ingest.GetExpiringRepairBps,
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
+		IsRecovering:         func() bool { return s.isRecovering() }, // enforceTakedowns replaces s.isRecovering.
 		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
+	if err := s.keepRestartReserve(settings.DataDir); err != nil {
+		return nil, err
+	}
 
 	mux := newMux(s.Metrics, s.checkHealth)
 	s.waitUntilReady = directoryAgent.WaitUntilReady

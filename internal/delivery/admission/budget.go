@@ -23,6 +23,7 @@ type Budget struct {
 	capacityBps   int64
 	load          placement.ServerLoad // GetLoad computes the free rates.
 	displaced     displacedDemand
+	restart       restartReserve
 	cpu           cpuLimit
 	moves         moveLimit
 	backgroundBps int64
@@ -66,7 +67,7 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
 			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps())
-		limitBps -= b.displaced.getExpectedBps()
+		limitBps -= max(b.displaced.getExpectedBps(), b.restart.remainingBps)
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
 }
