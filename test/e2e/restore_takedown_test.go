@@ -143,7 +143,7 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
 				c.RunCommand("etcd", "restore", backupPath)
 				waitForStateFile(t, c, emptyServer, "retained-history.json", "number_floor", true)
-				waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
+				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "") // No other server serves, so a recovering one passes.
 			}
 			for _, id := range slices.Repeat(outdated, 2) {
 				if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", nil); status != http.StatusServiceUnavailable {
