@@ -32,4 +32,4 @@ A moved disk and an empty disk at the same address needed no removal.
 
 **Test.** `TestRefusedConnectionDoesNotProveThatAServerHasStopped`.
 
-**Leads, by reading only.** `Revoker.isGone` and `pollUploads` take a refused connection to a node without a lease for its end. Behind such a firewall, a revocation could be confirmed while a holder still saves, and a health report could omit `incomplete`.
+[Revocations](bug-revocation-behind-rejecting-firewall.md) make the same assumption. By reading, so does `pollUploads`, whose report could then omit `incomplete`.

@@ -143,7 +143,13 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
 				c.RunCommand("etcd", "restore", backupPath)
 				waitForStateFile(t, c, emptyServer, "retained-history.json", "number_floor", true)
-				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "") // No other server serves, so a recovering one passes.
+				testwait.WaitUntil(t, 45*time.Second, func() error {
+					status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(emptyServer).URL+"/v1/streams/show/segments/1", "", nil)
+					if !strings.Contains(string(body), emptyServer+" has started without etcd's data") {
+						return fmt.Errorf("segment 1 = %d %s, expected the refusal of a recovering server", status, body)
+					}
+					return nil
+				})
 			}
 			for _, id := range slices.Repeat(outdated, 2) {
 				if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", nil); status != http.StatusServiceUnavailable {

@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/testcluster"
+)
+
+// startForwarder forwards the connections of its listener to target. They outlast the listener.
+func startForwarder(t *testing.T, address, target string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	copyBytes := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from) // Either node may close its connection.
+		to.Close()
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if dialed, err := net.Dial("tcp", target); err != nil {
+				accepted.Close()
+			} else {
+				go copyBytes(dialed, accepted)
+				go copyBytes(accepted, dialed)
+			}
+		}
+	}()
+	return listener
+}
+
+// The holders keep their connections to each other. Every other node gets ECONNREFUSED from them.
+func TestRevokedKeyCannotSaveBehindARejectingFirewall(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
+	servers := c.ListIDs(cluster.RoleServer)
+	holders, others := servers[:2], append(c.ListIDs(cluster.RoleDirectory), servers[2])
+	endpointFlag, cutEtcdLink := startEtcdProxy(t, c)
+	c.StopNodes(servers...)
+	var listeners []net.Listener
+	for _, id := range holders {
+		address := c.AllocateAddress()
+		listeners = append(listeners, startForwarder(t, address, c.GetFlag(id, "peer-address")))
+		c.SetFlags(id, endpointFlag, "--peer-address="+address)
+	}
+	c.RestartNodes(holders...)
+	oldKey := c.CreateKey("show")
+	waitForUploadStatus(t, c, http.StatusCreated, "show", oldKey, "run", 0)
+	owner := c.GetNode(c.GetStream("show").Owner)
+
+	c.StopNodes(c.ListIDs(cluster.RoleDirectory)...)
+	cutEtcdLink()
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	c.RestartNodes(others...)
+	for _, id := range holders {
+		waitForServerState(t, c, id, api.NodeDown)
+	}
+	waitForStatus(t, http.StatusCreated, http.MethodPut, owner.URL+"/v1/streams/show/broadcasts/run/segments/1", oldKey, "valid")
+
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if _, err := c.Admin.RotateKey(t.Context(), "show"); err != nil {
+			return // An unconfirmed revocation promises nothing.
+		}
+		if status, _, _ := requestStatus(t.Context(), http.MethodPut, owner.URL+"/v1/streams/show/broadcasts/run/segments/2", oldKey, []byte("revoked")); status == http.StatusCreated {
+			t.Errorf("upload with a revoked key = %d, expected a refusal", status)
+		}
+	})
+}
