@@ -25,4 +25,7 @@ Three repetitions of that test, before its fix, left 15 of 105 streams with a 40
 
 **Fix.** A holder that refuses an upload's key cancels if its record names that upload's broadcast. With both fixes, none of 98 streams stayed live in three runs. The test has two cases with a failed first attempt.
 
+**Regression.** At first each such refusal queued a cancellation. In an independent, model-run test, 70 wrong keys a second at a server without etcd filled the stream's queue, and a valid upload got 503.
+A cancellation now enters only an empty queue. `TestCancellationsDoNotFillTheRequestQueue` shows that.
+
 **Cost.** A wrong key reaches a holder only if the receiving node cannot check it. If such a request names the current broadcast's ID before its first segment is saved, it cancels that start, and the next upload repeats it.

@@ -1,6 +1,6 @@
 # A revoked key saves behind a rejecting firewall
 
-**Found by** reading, after [the same mistake](bug-replacement-gives-two-owners.md) in the check of a replaced server.
+**Found by** reading, after [the same mistake](bug-replacement-gives-two-owners.md) in the check of a replaced server. An independent, model-run test with nftables `reject` saved 20 segments with the old key, in 2 of 2 runs.
 
 **How it showed.** Two holders kept their connections to each other, lost etcd, and refused all other connections. A key's replacement was confirmed, and the old key then got 201.
 

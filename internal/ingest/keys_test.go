@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -111,5 +112,29 @@ func TestStartOfABroadcastWithASegmentIsNotCanceled(t *testing.T) {
 		if record := c.metadata.getRecord(testStream); !record.Live || record.Epoch != expected {
 			t.Errorf("record = %+v, expected it to be live in epoch %d", record, expected)
 		}
+	})
+}
+
+func TestCancellationsDoNotFillTheRequestQueue(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.changeOptions = func(options *Options) {
+			options.Metadata = revokingMetadata{options.Metadata, new(atomic.Bool), new(atomic.Bool), 300 * time.Millisecond, nil}
+		}
+		for index, server := range c.servers {
+			server.stop()
+			c.startServer(index, memfs.New())
+		}
+		c.servers[0].publishSegments(t, 0, 0)
+		owner, _ := c.getHolders()
+		time.Sleep(time.Minute) // Another broadcast may then follow.
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { owner.serveRequest(newUpload("next", 0, makeBody("next", 0))) })
+		time.Sleep(100 * time.Millisecond) // That upload waits for its swap.
+		for range 100 {
+			owner.cancelStart(testStream, "a")
+		}
+		owner.expectSaved(t, "next", 1, http.StatusCreated, 3)
 	})
 }

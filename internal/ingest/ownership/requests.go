@@ -81,6 +81,10 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, maxQueuedRequests)})
 		return
 	}
+	if request.CancelsStart && len(s.requests) > 0 { // A queued upload is saved, or cancels the start after its own refusal.
+		request.Respond(Outcome{Record: s.record})
+		return
+	}
 	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
 		return !request.End && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
 			queued.assigned == entryKey{}
