@@ -22,8 +22,11 @@ func (c *testCluster) expectListedEnd(t *testing.T, expected segment.BroadcastEn
 
 func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 	for name, replaceProcesses := range map[string]func(c *testCluster){
-		"restart of one holder":   func(c *testCluster) { c.restartWithHeldStreams(c.servers[0]) },
-		"restart of both holders": func(c *testCluster) { c.restartWithHeldStreams(c.servers...) },
+		"restart of one holder": func(c *testCluster) { c.restartWithHeldStreams(c.servers[0]) },
+		"restart of both holders": func(c *testCluster) {
+			time.Sleep(segment.EndListDelay) // Only a deadline that has passed is stored.
+			c.restartWithHeldStreams(c.servers...)
+		},
 		"each holder with an empty disk in turn": func(c *testCluster) {
 			for index, server := range c.servers {
 				server.stop()
@@ -55,4 +58,19 @@ func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestartOfBothHoldersGivesABroadcasterItsTimeToReturnAgain(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].expectSaved(t, "a", 0, http.StatusCreated, 1)
+		c.servers[0].endBroadcast(t, "a")
+		time.Sleep(segment.EndListDelay - time.Second)
+		c.restartWithHeldStreams(c.servers...)
+		earliest := time.Now().Add(segment.RestartDelay)
+		time.Sleep(20 * time.Second)
+		if listing, err := c.servers[0].ListWindow(t.Context(), testStream); err != nil || listing.End.ReturnDeadline.Before(earliest) {
+			t.Errorf("ListWindow() has End %v and the error %v, expected a deadline from %v", listing.End, err, earliest)
+		}
+	})
 }

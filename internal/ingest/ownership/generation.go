@@ -30,7 +30,7 @@ type HeldStream struct {
 	// idleSincePrecision. Both are zero unless the broadcast is overdue.
 	IdleSince  time.Time `json:"idle_since,omitzero"`
 	IdleNumber uint64    `json:"idle_number,omitempty"`
-	// EndNumber and ReturnDeadline are segment.Listing.End. The latter is a wall clock time, rounded down to TickInterval.
+	// EndNumber and ReturnDeadline are segment.Listing.End, once that deadline has passed. The latter is a wall clock time, rounded down to TickInterval.
 	EndNumber      uint64    `json:"end_number,omitempty"`
 	ReturnDeadline time.Time `json:"return_deadline,omitzero"`
 }
@@ -73,7 +73,7 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 	if len(s.window.expiredNumbers) > 0 {
 		held.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
 	}
-	if s.end.LastNumber != 0 {
+	if s.end.LastNumber != 0 && s.node.now.After(s.end.ReturnDeadline) { // A broadcaster cannot return while its holders are down.
 		held.EndNumber, held.ReturnDeadline = s.end.LastNumber, s.node.getWallTime(s.end.ReturnDeadline).Truncate(TickInterval)
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
