@@ -23,7 +23,7 @@ The delay does not start again for that number. The tag still needs a proof of t
 
 **Cause.** Each server counted both delays from its own observations. The age of the last segment is unknown if a restarted holder has sent it, and a server without reloads sees the end late.
 
-**Fix.** Each holder computes the deadline when it sees the end, keeps it in `held-streams.json`, takes an earlier one from its partner, and sends it with a listing.
+**Fix.** Each holder computes the deadline when it sees the end, keeps it in `held-streams.json` once it has passed, takes an earlier one from its partner, and sends it with a listing.
 A server that is new to a session, and would leave an ended playlist open, first gets a listing from after its own sight of the end.
 
 | 12 ended sessions each reload at two other servers, one run each. Playlists without the tag, of 24 | Before | Now |
@@ -32,10 +32,15 @@ A server that is new to a session, and would leave an ended playlist open, first
 | All three servers restart after the tag | 23 | 0 |
 | The two other servers restart 3 s before the end | 17 | 0 |
 
-**Cost.** That first playlist can wait for a listing, and gets 503 without one. The stored deadline is a wall clock time, so a forward step during a holder's restart shortens the wait. A backward step cannot extend it beyond 15 s.
+**Cost.** That first playlist can wait for a listing, and gets 503 without one.
 074a7c2 ignores the new fields, and sends none.
 
-**Open.** The fix does not help if both holders restart between the last save and their write of the end, which takes up to 0.5 s. A third server may then know the segment's age, and send the tag before their deadline.
+**Regression.** The holders first also stored a future deadline. In an independent, model-run test, an outage of 16 s used it up, and 12 of 12 sessions got the tag just before their broadcaster returned.
+Now 0 of 6 do. `TestRestartOfBothHoldersGivesABroadcasterItsTimeToReturnAgain` shows that. The case of both holders in `TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers` had required the bug, and now restarts them after the deadline.
+
+**Open.** Holders of 074a7c2 send no deadline. With two servers of each release and reloads at random servers, the same test saw the tag withdrawn after 29 of 123 ends, and after 1 of 121 before this fix.
+That regression stays, because it lasts only for the upgrade, and the early tag that the wait prevents stops a player for good.
+Nor does the fix help if both holders restart between the last save and their write of the passed deadline, which takes up to 0.5 s. A third server may then know the segment's age, and send the tag before their deadline.
 `TestPlaylistKeepsItsEndIfBothHoldersRestartBeforeTheyStoreIt` is the expected failure. By reading, the deadlines of two servers also differ by the duration of a listing.
 
 **Tests.** `TestPlaylistKeepsItsEndAtAServerWithoutItsRecord`, `TestPlaylistKeepsItsEndAtAServerThatLastSawTheBroadcastLive`, `TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers`,

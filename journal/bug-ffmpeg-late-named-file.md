@@ -49,3 +49,14 @@ A rule can only select the error. Requiring a playlist or a successor would sele
 The same holds after any delay if the late file is the only one of its run, and the next run has the same name or none. No server knows the killed run, so the file passes for a new encoder.
 In a simulation it is saved between the next run's files, and an fMP4 run with the same name gets the killed run's section from then on. `TestLateOnlyFileOfANamedRunDoesNotInterruptARunWithTheSameName` is the expected failure. A higher name for the next run avoids it.
 An attempt rejected every named file that the current run had outlasted. In the simulation that fixed all four cases, but a restart that overlapped the old process by 3.5 s lost its first two files, without any fault. It was dropped, and not run on real processes.
+
+## Results of independent tests
+
+Two independent, model-run tests of these fixes found one effect of the open case, and three costs. The costs stay, because the bug saved old video and stopped whole runs.
+
+| Case | Result | Before the fixes |
+|---|---|---|
+| Segments of 10 s, and file 0 is 220 s late | A running fMP4 run is rejected, in 3 of 3 streams. MPEG-TS loses a file | The same |
+| A restart reuses the name of a run of over 210 s, and overlaps it by 3 s | File 0 is lost, in 8 of 8 | 0 of 4 |
+| Such a restart without overlap has segments of 6 s, and loses file 0 | File 1 gets 409 too, in 4 of 4 | 0 of 2 |
+| A named run with segments of 6 or 10 s returns after another encoder | Its first file gets 409, in 12 of 12 | 0 of 6 |

@@ -33,3 +33,8 @@ A moved disk and an empty disk at the same address needed no removal.
 **Test.** `TestRefusedConnectionDoesNotProveThatAServerHasStopped`.
 
 [Revocations](bug-revocation-behind-rejecting-firewall.md) make the same assumption. By reading, so does `pollUploads`, whose report could then omit `incomplete`.
+
+## Open: after a restore
+
+An independent, model-run test cut off both holders, restored etcd, and started an empty replacement. It registered at once, because the restored etcd had no registration of its predecessor, which exited after the partition in 2 of 2 runs.
+60 s showed no second owner and no loss. No fix was tried; the restore's awaited addresses could take the registration's place. `TestReplacementOfASilentServerWaitsAfterARestore` is an expected failure.

@@ -13,6 +13,6 @@ The reserve ends after 6 s without a resume request, and after 30 s at most. Nei
 
 **Cost.** If a crashed server's viewers have resumed elsewhere, their former share stays closed to new viewers for those 6 to 30 s. The file is written at most twice a second, when the rounded rate changes.
 
-**Limits.** A server with an empty disk reserves nothing. Nor does the reserve wait for viewers that reach no server in its first 6 s, as when they know only directory nodes that start later.
+**Limits.** A server with an empty disk reserves nothing. Nor does the reserve wait for viewers that reach no server in its first 6 s, as when they know only directory nodes that start later. `TestRestartedServerKeepsCapacityForViewersThatReturnLate` is an expected failure.
 
 **Tests.** `TestRestartedServerKeepsCapacityForItsReturningViewers`, `TestRestartedServerAdmitsNewViewersOutsideItsReserve` and `TestRestartReserveExpires`. They pass the rate on in memory; only the runs above covered the file.

@@ -60,6 +60,11 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | With 600 concurrent callers, takedowns almost stopped after about 16,700, and one failed for 60 s | Once at f640765, on busy cores. One repetition did not stall: 30,000 took about a minute, at a rate that fell from 860 to 440 per second. 997 calls got 503, and the slowest takedown needed 18.6 s with its repetitions. By reading, `ApplyTakedowns` and each write of `takedowns.json` copy the whole table |
 | 18 answers were late in partitions. Those that were read were refusals after 6.0 to 6.5 s | Seeds 4706 and 4709 at f640765. An error of the checker, which ignored redirects. In the two that were traced, the viewer's server redirected it within the 6 s, and the answer followed about 2 s later. With redirects counted, as the promise does, both records have no such violation, and no redirect that led back or took over 6 s |
 | A drain does not hand over `replaced-keys.json` | [Reproduced, and fixed for new servers](bug-replaced-servers-lose-revocations.md) |
+| After silently dropped connections, a directory node reached no server for 12 to 15 s, and a list omitted a broadcast that was 1.6 s old | Seed 4811 at 557202e |
+| A redirect led back to its server | Once, in seed 4806 at 557202e |
+| New viewers were admitted while admitted ones got `stale-replica`, after a holder's restart in a fence | Once at 557202e |
+| A server that has a lease but is unreachable can keep another `recovering`; SIGTERM counts recovering servers as remaining | By reading, at 95dc4c0 |
+| `TestOverloadStartsNoTakeoverStorm` failed with 4 of 400 seeds. CI's 20 pass | Before c95e84a |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -95,6 +100,11 @@ A load generator that logged each key, first acknowledgement and offline answer 
 
 Keys take longer, so the lab's first viewers arrive before their broadcasts have started. The four keys that were created after the warm-up took 0.5 to 1.7 s instead of 0.2 to 0.3 s.
 The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revoked-key-saves.md) add round trips to such a call; their shares were not measured.
+
+## The cost measurement on an oversubscribed host
+
+A first series of [that measurement](../docs/performance.md#what-the-bug-fixes-cost) compared 074a7c2 with 557202e, while the virtual cores waited 39 to 1,585 s for the host in each run.
+Four of its six runs were invalid, with a late load generator: 074a7c2 had 5,961 and 48,223 violations, and 557202e had 12,732 and none. The valid pair had a raid join p99 of 252 and 637 ms, and an upload p99 of 196 and 219 ms.
 
 ## The last records of requests
 

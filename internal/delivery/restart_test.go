@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -35,5 +36,20 @@ func TestRestartedServerAdmitsNewViewersOutsideItsReserve(t *testing.T) {
 		time.Sleep(timeouts.FreshnessBound + 2*maintenanceInterval)
 		f.saveSegment(testStream, testBitrateBps)
 		f.joinViewers("b", 50)
+	})
+}
+
+func TestRestartedServerKeepsCapacityForViewersThatReturnLate(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 88)
+		f.servers["b"].SetRestartReserveBps(f.servers["a"].GetRestartReserveBps())
+		time.Sleep(timeouts.FreshnessBound + 2*maintenanceInterval)
+		f.saveSegment(testStream, testBitrateBps)
+		status := f.sendRequest(http.MethodGet, formatJoinURL("b")).Code
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if status == http.StatusOK {
+				t.Error("a new viewer got the slot of one whose token is still valid")
+			}
+		})
 	})
 }
