@@ -36,7 +36,8 @@ A server that is new to a session, and would leave an ended playlist open, first
 074a7c2 ignores the new fields, and sends none.
 
 **Regression.** The holders first also stored a future deadline. In an independent, model-run test, an outage of 16 s used it up, and 12 of 12 sessions got the tag just before their broadcaster returned.
-Now 0 of 6 do. `TestRestartOfBothHoldersGivesABroadcasterItsTimeToReturnAgain` shows that. The case of both holders in `TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers` had required the bug, and now restarts them after the deadline.
+Now 0 of 6 do. `TestRestartOfBothHoldersGivesABroadcasterItsTimeToReturnAgain` shows that. The case of both holders in `TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers` had required a future deadline to survive, and now restarts them after it.
+That is less strict: in another independent test, a restart of both 8 to 12 s after the end withdrew the tag in 3 of 3 runs, as before the first fix.
 
 **Open.** Holders of 074a7c2 send no deadline. With two servers of each release and reloads at random servers, the same test saw the tag withdrawn after 29 of 123 ends, and after 1 of 121 before this fix.
 That regression stays, because it lasts only for the upgrade, and the early tag that the wait prevents stops a player for good.

@@ -15,4 +15,7 @@ The reserve ends after 6 s without a resume request, and after 30 s at most. Nei
 
 **Limits.** A server with an empty disk reserves nothing. Nor does the reserve wait for viewers that reach no server in its first 6 s, as when they know only directory nodes that start later. `TestRestartedServerKeepsCapacityForViewersThatReturnLate` is an expected failure.
 
+**Open: an outage while the servers run.** An independent, model-run test of the fix blocked all public ports for 15 s. 22 and 16 of 37 viewers lost their slots, 16 at 557202e, and 19 of 36 if a restart followed. So did 7 of 37 in a restore that followed restarts in the fence.
+Slots expire after 10 s, although their tokens last 30 s, so the reserve is 0. With one restart in the fence, 14 to 16 lost their slots, with and without the fix; that is not traced. The Go viewer also logged waits of 7.5 to 16 s, beyond the 6 s. No further fix was tried. `TestServerKeepsCapacityForViewersThatCouldNotReachIt` is an expected failure.
+
 **Tests.** `TestRestartedServerKeepsCapacityForItsReturningViewers`, `TestRestartedServerAdmitsNewViewersOutsideItsReserve` and `TestRestartReserveExpires`. They pass the rate on in memory; only the runs above covered the file.

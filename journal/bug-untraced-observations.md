@@ -65,6 +65,10 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | New viewers were admitted while admitted ones got `stale-replica`, after a holder's restart in a fence | Once at 557202e |
 | A server that has a lease but is unreachable can keep another `recovering`; SIGTERM counts recovering servers as remaining | By reading, at 95dc4c0 |
 | `TestOverloadStartsNoTakeoverStorm` failed with 4 of 400 seeds. CI's 20 pass | Before c95e84a |
+| For up to 3.8 s after a partition, the list had the last known streams, without a live one and without a mark | 4 of 10 partitions at 8c6f5ed. `listStreams` ignores a failed wait for etcd |
+| 24 of 720 entry lists of a full fleet named one region | Without faults, at 8c6f5ed |
+| A nearly idle fleet answered `no-capacity` just after a restore; some uploads got 503 after 6.5 s | Seed 5602, and others, at 8c6f5ed |
+| A recovering server refuses other servers' reads, which may delay a repair | By reading, at 8c6f5ed |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
 
 Two more were traced. A joining metadata node that [ignored SIGTERM](bug-etcd-remedies-fail.md) is fixed. A restart of one server during a fence had stopped four of six broadcasts. In runs with 3, 4 and 6 servers and
@@ -119,14 +123,18 @@ Four of its six runs were invalid, with a late load generator: 074a7c2 had 5,961
 | c0ef4fe | 3701 to 3703, 3711 to 3714, and three each from 3721, 3741, 3751 and 3761, 400 to 480 s each | 1,549,986 exchanges | 430, with power losses, slow and full disks, and two upgrades from 074a7c2. From 3711 on with HTTPS, private streams and ffmpeg |
 | d28f9c4 | 4301 to 4316, 43011, 43031, 43051, 43061, 43101, 43111 and 43151, 400 s each | 2.75 million exchanges | 439, with 44 restores |
 | f640765 | 4701 to 4711, 160 to 340 s each | 1.0 million exchanges | 152, and five upgrades from 074a7c2 |
+| 557202e | 4801 to 4812, 360 s each | 70,753 segments | 176 |
+| 8c6f5ed | 5601 to 5609, 360 s each, and 5641 to 5643, 120 s each | 1,082,431 exchanges | 131, with 21 restores |
 
 No record had a conflict or a second number. Only ffmpeg's unnamed runs had disorder or a missing marker, in seeds 3723 and 3741; both causes are fixed. Seed 1007 led to a [loss of segments](bug-late-repair-on-full-fleet.md#a-pause-of-the-new-backup-began-the-repair-again) that is fixed.
 Its 327 unanswered fetches on links of 2 Mbit/s were not traced. Lateness and refusals during faults were attributed by rules or sampled, and the cores were saturated during parts of seeds 3001 to 3003, 3501 to 3503 and 3711 to 3714.
+At 8c6f5ed, on cores that were up to 96% busy, 369 uploads were dropped, 457 fetches timed out after 20 s, and 61 deliveries or refusals were late, mostly in runs with restores. 49 of those timeouts had no later 200 before the segment expired.
+These were only sampled, and it was not shown that the promises excuse each.
 The checker at c0ef4fe covers about four fifths of the promises, many only in part; the others cover fewer. It omits scale, most of placement, several rules of admission, the browser players and the three-host deployment.
 
 ## The reproductions
 
-All 146 cases of the bugs that were known at 074a7c2 pass at d28f9c4, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
+All 146 cases of the bugs that were known at 074a7c2 pass at 8c6f5ed, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
 
 | Case | Change | Why |
 |---|---|---|

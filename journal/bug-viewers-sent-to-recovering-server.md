@@ -39,3 +39,6 @@ Once a server awaited every former server, the first one never became healthy, a
 **Cost.** If all servers recover, `/healthz` does not show it. Their state and warning in `bitlark status` do.
 
 **Test.** `TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes`. It takes over the check for 503 from `TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd`, whose lone server now answers 200.
+
+**Open.** In an independent, model-run test of this fix, `/healthz` passed for about 0.1 s while another server served, in 3 of 13 runs in which etcd returned empty during a restart.
+A server without a lease does not count, because it looks like a stopped one. `TestRecoveringServerFailsItsHealthCheckWhileAServerWithoutALeaseServes` is an expected failure.

@@ -45,11 +45,22 @@ func TestRestartedServerKeepsCapacityForViewersThatReturnLate(t *testing.T) {
 		f.servers["b"].SetRestartReserveBps(f.servers["a"].GetRestartReserveBps())
 		time.Sleep(timeouts.FreshnessBound + 2*maintenanceInterval)
 		f.saveSegment(testStream, testBitrateBps)
-		status := f.sendRequest(http.MethodGet, formatJoinURL("b")).Code
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if status == http.StatusOK {
-				t.Error("a new viewer got the slot of one whose token is still valid")
-			}
-		})
+		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "b") })
 	})
+}
+
+func TestServerKeepsCapacityForViewersThatCouldNotReachIt(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 88)
+		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
+		time.Sleep(20 * time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "a") })
+	})
+}
+
+func (f *fixture) expectNoJoin(t testing.TB, server string) {
+	if f.sendRequest(http.MethodGet, formatJoinURL(server)).Code == http.StatusOK {
+		t.Errorf("a new viewer of server %s got the slot of one whose token is still valid", server)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -227,6 +228,34 @@ func TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes(t *testing.T)
 	c.KillNode(running)
 	waitForStatus(t, http.StatusOK, http.MethodGet, restarted.URL+"/healthz", "", "")
 	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
+}
+
+// Each server lacks a lease for an instant after etcd returns empty. Here one never gets it back.
+func TestRecoveringServerFailsItsHealthCheckWhileAServerWithoutALeaseServes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2})
+	servers := c.ListIDs(cluster.RoleServer)
+	restarted, running := c.GetNode(servers[0]), servers[1]
+	endpointFlag, cutEtcdLink := startEtcdProxy(t, c)
+	c.KillNode(running)
+	c.SetFlags(running, endpointFlag)
+	c.RestartNodes(running)
+	waitForStateFile(t, c, restarted.ID, "retained-history.json", running, true)
+	cutEtcdLink()
+	c.KillNode(etcdID)
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	waitForHistoryLostGaugeOf(t, c, []string{restarted.ID}, 1)
+
+	c.KillNode(restarted.ID)
+	c.RestartNodes(restarted.ID)
+	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
+	waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(running).URL+"/healthz", "", "")
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status, _, _ := requestStatus(t.Context(), http.MethodGet, restarted.URL+"/healthz", "", nil); status == http.StatusOK {
+			t.Errorf("/healthz of %s = 200 while %s serves, expected 503", restarted.ID, running)
+		}
+	})
 }
 
 func TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery(t *testing.T) {
