@@ -20,6 +20,14 @@ func (c *testCluster) expectListedEnd(t *testing.T, expected segment.BroadcastEn
 	}
 }
 
+func (c *testCluster) replaceDisksInTurn() {
+	for index, server := range c.servers {
+		server.stop()
+		c.startServer(index, memfs.New())
+		time.Sleep(20 * time.Second)
+	}
+}
+
 func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 	for name, replaceProcesses := range map[string]func(c *testCluster){
 		"restart of one holder": func(c *testCluster) { c.restartWithHeldStreams(c.servers[0]) },
@@ -27,13 +35,7 @@ func TestListingKeepsTheTimeOfAnEndAcrossRestartsAndHandovers(t *testing.T) {
 			time.Sleep(segment.EndListDelay) // Only a deadline that has passed is stored.
 			c.restartWithHeldStreams(c.servers...)
 		},
-		"each holder with an empty disk in turn": func(c *testCluster) {
-			for index, server := range c.servers {
-				server.stop()
-				c.startServer(index, memfs.New())
-				time.Sleep(20 * time.Second)
-			}
-		},
+		"each holder with an empty disk in turn": (*testCluster).replaceDisksInTurn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -170,14 +169,8 @@ func TestListingHasTheDurationsOfExpiredSegments(t *testing.T) {
 
 func TestListingKeepsTheDurationsOfExpiredSegmentsAcrossRestartsAndHandovers(t *testing.T) {
 	for name, replaceProcesses := range map[string]func(c *testCluster){
-		"restart of both holders": func(c *testCluster) { c.restartWithHeldStreams(c.servers...) },
-		"each holder with an empty disk in turn": func(c *testCluster) {
-			for index, server := range c.servers {
-				server.stop()
-				c.startServer(index, memfs.New())
-				time.Sleep(20 * time.Second)
-			}
-		},
+		"restart of both holders":                func(c *testCluster) { c.restartWithHeldStreams(c.servers...) },
+		"each holder with an empty disk in turn": (*testCluster).replaceDisksInTurn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {

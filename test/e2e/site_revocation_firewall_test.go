@@ -1,9 +1,9 @@
 package e2e
 
 import (
-	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"bitlark.example/bitlark/internal/api"
@@ -17,18 +17,9 @@ func startForwarder(t *testing.T, address, target string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	requireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	copyBytes := func(to, from net.Conn) {
-		_, _ = io.Copy(to, from) // Either node may close its connection.
-		to.Close()
-	}
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			if dialed, err := net.Dial("tcp", target); err != nil {
-				accepted.Close()
-			} else {
-				go copyBytes(dialed, accepted)
-				go copyBytes(accepted, dialed)
-			}
+			go forwardWithDelay(t.Context(), accepted, target, new(atomic.Int64))
 		}
 	}()
 	return listener

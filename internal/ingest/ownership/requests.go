@@ -150,7 +150,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
 	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(cmp.Or(s.roleRevision, s.record.Revision)):
-		if s.access.swap != nil { // It may start the broadcast of request, which Outcome.Record must show.
+		if s.access.swap != nil { // It may start the broadcast of request, which the record must show before a cancellation.
 			return nil
 		}
 		return &Outcome{NeedsKey: true}
