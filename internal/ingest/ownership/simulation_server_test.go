@@ -48,8 +48,6 @@ type server struct {
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
 	rosterFrozenUntil                                             time.Time
 	draining                                                      bool
-	// omitsRevision makes the pongs those of 074a7c2.
-	omitsRevision bool
 	// dropsActivations makes the server learn of records only from the metadata store.
 	dropsActivations bool
 }
@@ -158,11 +156,6 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
 	sim, target := s.sim, s.sim.findServer(to)
 	s.lastPrepared = cmp.Or(message.GetPrepared(), s.lastPrepared)
-	for _, status := range message.GetPong().GetStreams() {
-		if s.omitsRevision {
-			status.Revision = 0
-		}
-	}
 	if len(payload) > 0 && target != s {
 		sim.sentBodyCount++
 	}

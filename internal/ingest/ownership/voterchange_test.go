@@ -23,15 +23,6 @@ func TestVotersChangeWhileTheBackupLacksTheMetadataStore(t *testing.T) {
 	sim.requireNoViolation(t)
 }
 
-func TestVotersChangeWhileTheBackupReportsNoRevision(t *testing.T) {
-	sim := newSimulation(1, 1, 8)
-	sim.startBroadcastWithout(sim.servers[4:])
-	sim.listHolders()[1].omitsRevision = true
-	if sim.runFor(25 * time.Second); len(sim.record.Voters) != 6 || sim.record.PreviousJumpQuorum > 0 {
-		t.Errorf("record = %+v, expected six voters and no previous ones", sim.record)
-	}
-}
-
 func TestVotersChangeOnceTheMetadataStoreIsNoLongerFull(t *testing.T) {
 	sim := newSimulation(1, 1, 5)
 	sim.startBroadcastWithout(nil)

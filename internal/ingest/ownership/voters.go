@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -101,10 +100,9 @@ func (s *stream) replaceVoters() {
 	}
 }
 
-// handlePartnerRevision sends a change of the voters to the backup, which may be unable to read it. A partner
-// that reports no revision counts no votes.
+// handlePartnerRevision sends a change of the voters to the backup, which may be unable to read it.
 func (s *stream) handlePartnerRevision(revision int64) {
-	s.partnerRevision = max(s.partnerRevision, cmp.Or(revision, s.record.Revision))
+	s.partnerRevision = max(s.partnerRevision, revision)
 	switch {
 	case s.role == roleOwner && s.record.PreviousJumpQuorum > 0 && s.partnerRevision < s.record.Revision:
 		s.sendActivate(s.record.Backup.ID, &ingestpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
