@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"net"
 )
@@ -34,6 +35,8 @@ type Member struct {
 	PublicURL string `json:"public_url"`
 	// PeerAddress is the host:port for other nodes.
 	PeerAddress string `json:"peer_address"`
+	// FailureDomain is the setting failure-domain. GetFailureDomain applies its default.
+	FailureDomain string `json:"failure_domain,omitempty"`
 	// CapacityBps is the payload egress capacity in bit/s. It is 0 for a directory node.
 	CapacityBps int64 `json:"capacity_bps"`
 	// Draining is true while the node hands its work to other nodes.
@@ -53,7 +56,11 @@ type Member struct {
 // AcceptsClients reports whether clients may be sent to PublicURL, provided that the node runs.
 func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnusable }
 
-// GetHost returns the host of PeerAddress. All malformed addresses give one shared host.
+// GetFailureDomain returns the name of the servers that can fail together with m: FailureDomain, or
+// by default the host of PeerAddress. All malformed addresses give one shared name.
+func (m Member) GetFailureDomain() string { return cmp.Or(m.FailureDomain, m.GetHost()) }
+
+// GetHost returns the host of PeerAddress.
 func (m Member) GetHost() string {
 	host, _, _ := net.SplitHostPort(m.PeerAddress)
 	return host

@@ -9,6 +9,26 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
+// compareStoppedHolders returns the conditions for record.ExpiredHolders and record.RemovedHolders, or ErrMemberLive.
+func (c *Client) compareStoppedHolders(ctx context.Context, record StreamRecord) ([]clientv3.Cmp, error) {
+	conditions, err := c.compareExpiredLeases(ctx, record.ExpiredHolders)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range record.RemovedHolders {
+		key := memberPrefix + string(id)
+		result, err := c.reads.commitOperations(ctx, key, clientv3.OpGet(key))
+		if err != nil {
+			return nil, err
+		}
+		if getModRevision(result.responses[0]) != 0 {
+			return nil, fmt.Errorf("holder %q is registered: %w", id, ErrMemberLive)
+		}
+		conditions = append(conditions, compareRevision(key, 0))
+	}
+	return conditions, nil
+}
+
 // compareExpiredLeases returns conditions that hold only while none of holders has its lease, or
 // ErrMemberLive. A roster cannot replace them: it may be outdated, and a write may arrive late.
 func (c *Client) compareExpiredLeases(ctx context.Context, holders []Holder) ([]clientv3.Cmp, error) {

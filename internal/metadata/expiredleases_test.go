@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 )
@@ -21,5 +22,19 @@ func TestSwapRequiresTheExpiryOfLeases(t *testing.T) {
 	record.ExpiredHolders = []metadata.Holder{absent, predecessor}
 	if actual := swapRecord(t, client, record).ExpiredHolders; actual != nil {
 		t.Errorf("ExpiredHolders after the swap = %v, expected none", actual)
+	}
+}
+
+// An outdated roster lacks a server that has registered since.
+func TestSwapRequiresTheRemovalOfHolders(t *testing.T) {
+	t.Parallel()
+	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("registered"))
+	record := metadata.StreamRecord{Stream: "s", RemovedHolders: []cluster.NodeID{"removed", "registered"}}
+	if _, swapped, err := client.SwapStream(t.Context(), record); swapped || !errors.Is(err, metadata.ErrMemberLive) {
+		t.Fatalf("swap while a holder is registered = %v, %v, expected ErrMemberLive", swapped, err)
+	}
+	record.RemovedHolders = record.RemovedHolders[:1]
+	if actual := swapRecord(t, client, record).RemovedHolders; actual != nil {
+		t.Errorf("RemovedHolders after the swap = %v, expected none", actual)
 	}
 }

@@ -15,6 +15,8 @@ type StreamRecord struct {
 	Revision int64 `json:"-"`
 	// ExpiredHolders is a further condition of a swap: none of these processes holds its lease. It is not stored.
 	ExpiredHolders []Holder `json:"-"`
+	// RemovedHolders is a further condition of a swap: none of these servers is registered. It is not stored.
+	RemovedHolders []cluster.NodeID `json:"-"`
 	// IsProvisional is true if a read after a restore has found no epoch of the new generation, and an absent server may have a later record.
 	IsProvisional bool `json:"-"`
 	// RestoreID, in a provisional record, names the restore that awaits the servers.
@@ -41,6 +43,8 @@ type StreamRecord struct {
 	// PreviousVoters and PreviousJumpQuorum are a further quorum that closing Epoch needs, until both holders know Voters.
 	PreviousVoters     []Holder `json:"previous_voters,omitempty"`
 	PreviousJumpQuorum int      `json:"previous_jump_quorum,omitempty"`
+	// ColocatedVoters maps each of Voters and PreviousVoters that is in a holder's failure domain to that holder.
+	ColocatedVoters map[cluster.NodeID]cluster.NodeID `json:"colocated_voters,omitempty"`
 	// Ceiling is the highest reserved segment number. It outlives the broadcast.
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`

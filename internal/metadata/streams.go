@@ -85,13 +85,13 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 
 // SwapStream stores record if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
-// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease. An end of record.BroadcastID
-// that a server has written back is a conflict, until record has it.
+// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease, or one of record.RemovedHolders is registered.
+// An end of record.BroadcastID that a server has written back is a conflict, until record has it.
 func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
 	if err := c.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
-	conditions, err := c.compareExpiredLeases(ctx, record.ExpiredHolders)
+	conditions, err := c.compareStoppedHolders(ctx, record)
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
@@ -125,7 +125,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	response := result.responses[0].GetResponseTxn()
 	if response.Succeeded {
 		c.retained.observeRecord(record)
-		record.Revision, record.isStoredAsRetired, record.ExpiredHolders = result.revision, record.Retired, nil
+		record.Revision, record.isStoredAsRetired, record.ExpiredHolders, record.RemovedHolders = result.revision, record.Retired, nil, nil
 		record.IsProvisional, record.RestoreID, record.IsReadOnly = false, "", false
 		return record, true, nil
 	}

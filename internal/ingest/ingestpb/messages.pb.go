@@ -975,7 +975,9 @@ func (x *JumpVoteRequest) GetRevision() int64 {
 type JumpVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the request.
-	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The sender's. The vote does not bind another process with the same server ID.
+	BootId        uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,6 +1015,13 @@ func (*JumpVote) Descriptor() ([]byte, []int) {
 func (x *JumpVote) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *JumpVote) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
 	}
 	return 0
 }
@@ -2042,9 +2051,10 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\agranted\x18\x03 \x01(\bR\agranted\"C\n" +
 	"\x0fJumpVoteRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"&\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
 	"\bJumpVote\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"\xde\x03\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xde\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
