@@ -364,7 +364,9 @@ type Message struct {
 	//	*Message_AssignmentQuery
 	//	*Message_JumpVoteRequest
 	//	*Message_JumpVote
-	Kind          isMessage_Kind `protobuf_oneof:"kind"`
+	Kind isMessage_Kind `protobuf_oneof:"kind"`
+	// In a pong and a prepared: why the sender's disk cannot store segments, or empty.
+	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +557,13 @@ func (x *Message) GetJumpVote() *JumpVote {
 		}
 	}
 	return nil
+}
+
+func (x *Message) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
 }
 
 type isMessage_Kind interface {
@@ -2003,7 +2012,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"Checkpoint\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
 	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xbf\a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xde\a\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -2027,7 +2036,9 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"assignment\x12L\n" +
 	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12M\n" +
 	"\x11jump_vote_request\x18\x11 \x01(\v2\x1f.bitlark.ingest.JumpVoteRequestH\x00R\x0fjumpVoteRequest\x127\n" +
-	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVoteB\x06\n" +
+	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x182 \x01(\tR\tdiskFaultB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb7\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +

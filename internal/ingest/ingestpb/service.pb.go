@@ -424,7 +424,9 @@ type DescribeRequest struct {
 	// Unless 0, the epoch whose owner has left an upload of the sender unanswered for longer than it may queue one.
 	UnreachableEpoch uint64 `protobuf:"varint,4,opt,name=unreachable_epoch,json=unreachableEpoch,proto3" json:"unreachable_epoch,omitempty"`
 	// Asks a holder to answer only once the record of its route is on its disk.
-	SaveRecord    bool `protobuf:"varint,5,opt,name=save_record,json=saveRecord,proto3" json:"save_record,omitempty"`
+	SaveRecord bool `protobuf:"varint,5,opt,name=save_record,json=saveRecord,proto3" json:"save_record,omitempty"`
+	// Unless 0, a segment that the sender has failed to deliver to a client. The server keeps it for the retry.
+	RefusedNumber uint64 `protobuf:"varint,50,opt,name=refused_number,json=refusedNumber,proto3" json:"refused_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *DescribeRequest) GetSaveRecord() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetRefusedNumber() uint64 {
+	if x != nil {
+		return x.RefusedNumber
+	}
+	return 0
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -506,6 +515,8 @@ type DescribeResponse struct {
 	RemainingNanos []int64 `protobuf:"varint,20,rep,packed,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
 	// True if the server is a holder of route.epoch, which may be sealed.
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
+	// Message.disk_fault of the stream's holders and candidates, by server ID.
+	DiskFaults map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// True if the retention of one of segments has started again, so that the partner may expire it earlier.
 	HasRestartedRetention bool `protobuf:"varint,40,opt,name=has_restarted_retention,json=hasRestartedRetention,proto3" json:"has_restarted_retention,omitempty"`
 	// For each duration in rounded seconds, the highest such segment that the server has expired.
@@ -588,6 +599,13 @@ func (x *DescribeResponse) GetIsHolder() bool {
 		return x.IsHolder
 	}
 	return false
+}
+
+func (x *DescribeResponse) GetDiskFaults() map[string]string {
+	if x != nil {
+		return x.DiskFaults
+	}
+	return nil
 }
 
 func (x *DescribeResponse) GetHasRestartedRetention() bool {
@@ -908,26 +926,32 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\xb6\x01\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\xdd\x01\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12+\n" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
-	"saveRecord\"\xa0\x04\n" +
+	"saveRecord\x12%\n" +
+	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\xb2\x05\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x123\n" +
 	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12'\n" +
 	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
-	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x126\n" +
+	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x12Q\n" +
+	"\vdisk_faults\x18< \x03(\v20.bitlark.ingest.DescribeResponse.DiskFaultsEntryR\n" +
+	"diskFaults\x126\n" +
 	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\x12]\n" +
 	"\x0fexpired_numbers\x18) \x03(\v24.bitlark.ingest.DescribeResponse.ExpiredNumbersEntryR\x0eexpiredNumbers\x12\x1d\n" +
 	"\n" +
 	"end_number\x18* \x01(\x04R\tendNumber\x12,\n" +
-	"\x12return_delay_nanos\x18+ \x01(\x12R\x10returnDelayNanos\x1aA\n" +
+	"\x12return_delay_nanos\x18+ \x01(\x12R\x10returnDelayNanos\x1a=\n" +
+	"\x0fDiskFaultsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
 	"\x13ExpiredNumbersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
@@ -973,7 +997,7 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
@@ -986,32 +1010,34 @@ var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(*ReadResponse)(nil),     // 8: bitlark.ingest.ReadResponse
 	(*RetainRequest)(nil),    // 9: bitlark.ingest.RetainRequest
 	(*RetainResponse)(nil),   // 10: bitlark.ingest.RetainResponse
-	nil,                      // 11: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	(*Segment)(nil),          // 12: bitlark.ingest.Segment
+	nil,                      // 11: bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	nil,                      // 12: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	(*Segment)(nil),          // 13: bitlark.ingest.Segment
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
 	3,  // 1: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 2: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	12, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	11, // 4: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	1,  // 5: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
-	0,  // 6: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	12, // 7: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	12, // 8: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 9: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 10: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 11: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	9,  // 12: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	4,  // 13: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 14: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 15: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	10, // 16: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	11, // 4: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	12, // 5: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	1,  // 6: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
+	0,  // 7: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
+	13, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	13, // 9: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 10: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	5,  // 11: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	7,  // 12: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	9,  // 13: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	4,  // 14: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	6,  // 15: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	8,  // 16: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	10, // 17: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -1026,7 +1052,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
