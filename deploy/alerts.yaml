@@ -1,5 +1,5 @@
 # Prometheus rules. They expect all nodes in one scrape job named bitlark.
-# docs/operations.md says what to do about each alert.
+# docs/operate/monitoring.md says what to do about each alert.
 groups:
   - name: bitlark
     rules:

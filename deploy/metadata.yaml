@@ -1,4 +1,4 @@
-# docs/deployment.md shows how to replace the names in capitals.
+# docs/operate/install.md shows how to replace the names in capitals.
 id: metadata-THIS_NAME
 listen: :8082
 client-url: https://THIS_HOST:2379

@@ -1,4 +1,4 @@
-# docs/deployment.md shows how to replace the names in capitals.
+# docs/operate/install.md shows how to replace the names in capitals.
 id: server-THIS_NAME
 region: main
 latitude: 0

@@ -15,7 +15,7 @@ A server is saturated while it has had a CPU queue for two thirds of the last 2 
 | No empty queue for a whole interval, as in CoDel | Admits until there is no idle time at all |
 | **A share of one segment period** | Chosen. It starts after 1.3 s and ends after 0.7 s |
 
-[A saturated server](../docs/capacity.md#cpu-limit) also starts no moves, stale redirects or early resets, because each costs a handshake. Their gains were not measured one by one.
+[A saturated server](../docs/design/capacity.md#cpu-limit) also starts no moves, stale redirects or early resets, because each costs a handshake. Their gains were not measured one by one.
 
 ## Result: the targets are missed
 

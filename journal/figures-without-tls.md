@@ -18,7 +18,7 @@ in milliseconds, as the median of seeds 1 to 3 with the range in parentheses. A 
 | No promise violations | None of freshness, the one promise simulated | None on the four raids or `raid-from`. None in `faults` or `overload-slow-viewers`. **420** in `full-fleet-switch` on six VMs, at `d947427` |
 | Simulator within 15% of real processes | | p50 in 19 of 20 cases, p99 in 14, replica count in all |
 
-The [baselines](../docs/simulator.md#baselines) are our implementations of other systems' algorithms, with the best settings of
+The [baselines](../docs/lab/simulator.md#baselines) are our implementations of other systems' algorithms, with the best settings of
 a [sweep](#baseline-sweep). Against MistServer's stock settings the simulated ratio is 5.1x. The ratio is not a comparison
 with the products themselves. Real HAProxy balances every request, so it is probably stronger than `bounded-load`, which
 places a viewer once. [Real TCP](#bitlark-and-haproxy-over-nginx) has a raid against it.
@@ -29,9 +29,9 @@ places a viewer once. [Real TCP](#bitlark-and-haproxy-over-nginx) has a raid aga
 |---|---|---|---|
 | Commit | `e36a481` for Bitlark; `d947427` for the baselines and where stated | `01951e0` | `d947427`, before the [burst pacing](burst-pacing.md) and the current slow-link and routing rules |
 | Size | 1,200 servers, 14 regions, 60,000 streams, 3 million viewers | 24 server processes, 3 regions, 1,200 streams, 60,000 viewers | The same |
-| Segments | 1.5 MB | 1,500 bytes, which the [link emulator](../docs/link-model.md) charges as 1.5 MB | The same |
-| Command | `bitlark-lab sim WORKLOAD --seed N --policy P` | `bitlark-lab run WORKLOAD --scale 0.02 --warm-up 16s --seed N --policy P` | The same, on [several hosts](../docs/lab.md#several-hosts) |
-| Hardware | AMD EPYC | 20 cores of a 32-core AMD EPYC VM, with other work on the rest. About 16 are busy, above the [recommended](../docs/lab.md#choosing-a-scale) 60% | Six 8-core VMs per run, whose speeds differ by up to 2x. About 17 cores are busy |
+| Segments | 1.5 MB | 1,500 bytes, which the [link emulator](../docs/lab/link-model.md) charges as 1.5 MB | The same |
+| Command | `bitlark-lab sim WORKLOAD --seed N --policy P` | `bitlark-lab run WORKLOAD --scale 0.02 --warm-up 16s --seed N --policy P` | The same, on [several hosts](../docs/lab/lab.md#several-hosts) |
+| Hardware | AMD EPYC | 20 cores of a 32-core AMD EPYC VM, with other work on the rest. About 16 are busy, above the [recommended](../docs/lab/lab.md#choosing-a-scale) 60% | Six 8-core VMs per run, whose speeds differ by up to 2x. About 17 cores are busy |
 
 Measured runs end soon after the raid's last arrival: `duration` is 20 s for the click workloads,
 35 s for `raid-from`, and 72 s for `raid-regional`, `hot-key`, `raid-spill` and the other policies' `raid`.
@@ -287,7 +287,7 @@ Simulated at scale 0.25 with `scripts/sweep-baselines.sh`:
 **Scale 0.1, with 120 servers and 300,000 viewers, kept every promise in three runs of 33 million deliveries.** Those runs had 5,000 viewers on each
 host, a third fewer than three earlier runs with 2, 14 and 51 violations. They missed the targets for the tail of raid joins. **Full scale was not reached**: its one attempt exceeded the packet rate of the test bed's hosts.
 
-All figures are measured with [`bitlark-lab run`](../docs/lab.md#several-hosts) unless marked as simulated. Hosts are virtual
+All figures are measured with [`bitlark-lab run`](../docs/lab/lab.md#several-hosts) unless marked as simulated. Hosts are virtual
 machines with 8 AMD EPYC cores and 32 GiB, whose speeds differ by up to 2x. Their traffic passes through a
 single-threaded tunnel, which is the test bed's limit. Every viewer has its own TCP connection. Segments are 1,500
 bytes, charged as 1.5 MB. The checker takes the clock error between hosts as 50 ms.
@@ -378,7 +378,7 @@ At scale 0.1 the mean peak memory is 224 MB for a server, 38 MB for a directory 
 
 #### Larger scales
 
-Neither attempt has been repeated on today's code, which [evacuates a region](../docs/placement.md#evacuating-a-region) more gently and
+Neither attempt has been repeated on today's code, which [evacuates a region](../docs/design/placement.md#evacuating-a-region) more gently and
 [recovers from congestion](#overload-of-cpu-or-packets). Both ran on 256 hosts with 8 cores.
 
 | | Scale 0.5, `f577f63`, `--directory-hosts` | Full scale, `f577f63` |
@@ -412,7 +412,7 @@ One machine; [the journal](overload-recovery.md) has the method and every run.
 
 ## Real TCP
 
-[Link model](../docs/link-model.md#checks-against-real-tcp) describes the method. All figures are measured
+[Link model](../docs/lab/link-model.md#checks-against-real-tcp) describes the method. All figures are measured
 on 10 cores of an AMD EPYC virtual machine, with 1.5 MB segments. Times
 are in ms, and each cell lists three runs.
 

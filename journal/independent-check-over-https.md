@@ -41,7 +41,7 @@ After a change of the product, the whole plan is repeated with the same seeds.
 | 5 | 2005 | `--faults wipe-etcd,roll-back-etcd,wipe-etcd-in-restart,roll-back-etcd-in-restart,takedown` |
 | 6 | 2006 | `--faults wipe-holders,roll-back,wipe-after-save,lose-holders-in-save,pause-and-kill` |
 | 7 | 2007 | `--faults '' --duration 5m --upload-stall 12s`, with all adversaries |
-| 8 | 2008 | The `--control-stream` command of [the manual](../docs/verification.md) |
+| 8 | 2008 | The `--control-stream` command of [the manual](../docs/lab/verification.md) |
 | Contract | | `blackbox contract` on `bitlark dev`, over plain HTTP, which is all that it supports |
 
 **Hosts.** `blackbox record --seed 2000 --duration 540s` on a 3-core load host. Nine 1-core virtual machines form three regions, 60 to 100 ms apart.
@@ -72,7 +72,7 @@ The faults of etcd members have the scope `transparent`, so they excuse nothing.
 | Seconds | Fault |
 |---|---|
 | 20, 55, 125, 195 | SIGKILL of a stream's owner for 6 s, so that a takeover needs etcd |
-| 45, 85 | The first member restarts on its disk of second 10; it is [replaced](../docs/operations.md#remove-or-replace-a-node) |
+| 45, 85 | The first member restarts on its disk of second 10; it is [replaced](../docs/operate/replace.md) |
 | 115, 155 | The second member restarts with an empty disk; it is replaced |
 | 185 to 210 | SIGKILL of the third member, so that the two replacements are the majority |
 
@@ -214,7 +214,7 @@ At `0844d1a` the statuses and timeouts equaled those of `d88aed5` with TLS, and 
 
 | Finding | Outcome |
 |---|---|
-| Behind nginx 1.31 with HTTP/1.1 to the server, a viewer got no byte for 12 s after a 102. nginx 1.22 and HAProxy passed it on. HTTP/1.0 clients got a 102 too | Since `27de05b` it needs HTTPS, HTTP/1.1 and no `X-Forwarded-For`. That nginx still hangs over HTTPS without the header, which [the manual](../docs/proxies.md) now requires |
+| Behind nginx 1.31 with HTTP/1.1 to the server, a viewer got no byte for 12 s after a 102. nginx 1.22 and HAProxy passed it on. HTTP/1.0 clients got a 102 too | Since `27de05b` it needs HTTPS, HTTP/1.1 and no `X-Forwarded-For`. That nginx still hangs over HTTPS without the header, which [the manual](../docs/operate/proxies.md) now requires |
 | After a pause of 1.1 s and a 102, an idle server held the poll until 7.0 s | The API now documents the longer hold |
 | A client that half-closes after its request gets a truncated window fetch, or a 503 for a poll | Open, and as at `d88aed5`. The server takes it for a disconnect. `1924d69` answered that fetch with 200 or 503 |
 

@@ -5,7 +5,7 @@
 The lab's checker was written with the product, uses the product's client, and had reported zero
 violations for the raid workloads. A check with the same authors shares their assumptions about what
 clients do. `test/blackbox` was therefore written by a model that read only the promises and the user
-documentation, never the source. [docs/verification.md](../docs/verification.md) says how to run it.
+documentation, never the source. [docs/verification.md](../docs/lab/verification.md) says how to run it.
 
 ## Choices
 

@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the README's known issues as expected failures.
+// Package knownissue marks the tests of docs/known-issues.md as expected failures.
 package knownissue
 
 import (
@@ -19,7 +19,7 @@ func ExpectFailure(t testing.TB, assertPromise func(t testing.TB)) {
 	goroutine.Go(func() { assertPromise(recorder) })
 	goroutine.Wait()
 	if !recorder.Failed() {
-		t.Errorf("%s is marked as a known issue, but its promise held: remove the mark and its line in README.md", t.Name())
+		t.Errorf("%s is marked as a known issue, but its promise held: remove the mark and its line in docs/known-issues.md", t.Name())
 		return
 	}
 	t.Logf("known issue, failed as expected: %s", strings.Join(recorder.failures, "; "))

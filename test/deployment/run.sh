@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the commands of docs/deployment.md and docs/operations.md on seven hosts in two regions, with
+# Runs the commands of docs/operate on seven hosts in two regions, with
 # HTTPS. Each host is a network and a mount namespace; systemctl, useradd and sysctl are replaced.
 # The argument is the bitlark executable. All processes end with this script's PID namespace.
 set -euo pipefail
@@ -22,7 +22,7 @@ read_block() {
     printing && /^```/ { exit }
     printing { print }
     found && /^```sh/ && ++count == expected { printing = 1 }
-    END { if (!printing) print "echo no block follows " heading "; false" }' "$root/docs/$1.md"
+    END { if (!printing) print "echo no block follows " heading "; false" }' "$root/docs/operate/$1.md"
 }
 
 # run_on_hosts NAMES COMMANDS... runs the commands on one host after another.
@@ -30,8 +30,8 @@ run_on_hosts() {
   for name in $1; do
     env HOME="$work/$name" PATH="/usr/local/bin:$PATH" SSL_CERT_FILE="$work/public.crt" CURL_CA_BUNDLE="$work/public.crt" no_proxy='*' \
       timeout 120 nsenter --target "${host_pids[$name]}" --net --mount --wd="$work/$name" bash -ec "
-        $(read_block deployment '2. Install on each host')
-        $(read_block deployment 'A region')
+        $(read_block install '2. Install on each host')
+        $(read_block grow 'A region')
         NAME=$name HOST=$name.example.net
         export BITLARK_URL=https://\$HOST:8080 BITLARK_ADMIN_TOKEN_FILE=/etc/bitlark/admin-token
         useradd() { :; }; sysctl() { :; }
@@ -58,24 +58,24 @@ create_host() {
 wait_for_nodes() { run_on_hosts a "until [ \$(bitlark status --url $1://\$HOST:8080 | grep -c ' serving ') = $2 ]; do sleep 0.5; done"; }
 
 tar -cf - bitlark-test | gzip -1 >bitlark-test.tar.gz
-eval "$(read_block deployment '1. Build the archive and create the secrets' | tail -n 1)"
+eval "$(read_block install '1. Build the archive and create the secrets' | tail -n 1)"
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30 -subj /CN=example.net \
   -addext 'subjectAltName=DNS:*.example.net' -keyout public.key -out public.crt 2>openssl.log
 echo 127.0.0.1 localhost >hosts
 for name in "${!addresses[@]}"; do echo "${addresses[$name]} $name.example.net" >>hosts; done
 ip link add switch up type bridge
 for host in "${!addresses[@]}"; do create_host "$host"; done
-install_block=$(read_block deployment '2. Install on each host' 2)
-https_block=$(read_block deployment '4. Turn on HTTPS')
-restart_block=$(read_block operations 'Restart or upgrade')
+install_block=$(read_block install '2. Install on each host' 2)
+https_block=$(read_block install '4. Turn on HTTPS')
+restart_block=$(read_block upgrade 'Restart or upgrade')
 
 echo "Install three hosts"
 run_on_hosts "a b c" "$install_block" "bitlark server --config /etc/bitlark/server.yaml --check | grep 'window of 10 packets'" \
-  "$(read_block deployment '2. Install on each host' 3)"
+  "$(read_block install '2. Install on each host' 3)"
 run_on_hosts a 'until bitlark status --url http://$HOST:8080 2>&1 | grep "bitlark etcd init"; do sleep 0.5; done' \
-  "$(read_block deployment '2. Install on each host' 4)"
+  "$(read_block install '2. Install on each host' 4)"
 wait_for_nodes http 6
-run_on_hosts a "$(read_block deployment '3. Check it')" "[ \$(bitlark status --json | grep -c '\"initial_window\": 32') = 3 ]"
+run_on_hosts a "$(read_block install '3. Check it')" "[ \$(bitlark status --json | grep -c '\"initial_window\": 32') = 3 ]"
 
 echo "Turn on HTTPS, and scrape every role"
 run_on_hosts "a b c" "$https_block" "$restart_block"
@@ -89,16 +89,16 @@ run_on_hosts a 'sed -i "s/HOST_A/$HOST_A/g; s/HOST_B/$HOST_B/g; s/HOST_C/$HOST_C
 
 echo "Replace an etcd member, and back up"
 run_on_hosts c "systemctl disable --now bitlark-metadata; rm -r /var/lib/bitlark/metadata; sed -i /^initial-cluster/d /etc/bitlark/metadata.yaml" \
-  "{ $(read_block operations 'Remove or replace a node' 2); } >settings; tail -n 2 settings >>/etc/bitlark/metadata.yaml" \
-  "systemctl enable --now bitlark-metadata" "$(read_block operations 'Back up and restore etcd')"
+  "{ $(read_block replace 'Remove or replace a node' 2); } >settings; tail -n 2 settings >>/etc/bitlark/metadata.yaml" \
+  "systemctl enable --now bitlark-metadata" "$(read_block restore 'Back up and restore etcd')"
 
 echo "Add a region"
-run_on_hosts "d e f g" "$install_block" "$https_block" "$(read_block deployment 'A region' 2)"
-run_on_hosts "d e g" "$(read_block deployment 'A region' 3)"
-run_on_hosts c "$(read_block deployment 'A region' 4)"
-run_on_hosts "a b c d e f" "$(read_block deployment 'A region' 5)"
+run_on_hosts "d e f g" "$install_block" "$https_block" "$(read_block grow 'A region' 2)"
+run_on_hosts "d e g" "$(read_block grow 'A region' 3)"
+run_on_hosts c "$(read_block grow 'A region' 4)"
+run_on_hosts "a b c d e f" "$(read_block grow 'A region' 5)"
 run_on_hosts "a b c" "$restart_block"
-run_on_hosts "d e f" "$(read_block deployment 'A region' 6)"
+run_on_hosts "d e f" "$(read_block grow 'A region' 6)"
 wait_for_nodes https 12
 run_on_hosts d 'until curl -fs $BITLARK_URL/healthz; do sleep 0.5; done'
 

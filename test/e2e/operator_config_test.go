@@ -135,13 +135,13 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 	}
 }
 
-// The files of deploy/ must name only settings and metrics that exist, and docs/configuration.md
+// The files of deploy/ must name only settings and metrics that exist, and docs/reference/configuration.md
 // every setting.
 func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
-	configuration := readRepositoryFile(t, "docs/configuration.md")
+	configuration := readRepositoryFile(t, "docs/reference/configuration.md")
 	for _, role := range []string{"server", "directory", "metadata"} {
 		sample := strings.NewReplacer("THIS_NAME", "a", "/etc/bitlark/cluster-secret", secretPath, "/etc/bitlark/admin-token", secretPath,
 			"# region-map-file: /etc/bitlark", "region-map-file: ../../deploy").Replace(readRepositoryFile(t, "deploy/"+role+".yaml"))
@@ -150,7 +150,7 @@ func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 		}
 		for _, match := range regexp.MustCompile(`(?m)^ {6}--([a-z-]+)`).FindAllStringSubmatch(c.RunCommand(role, "--help"), -1) {
 			if !strings.Contains(configuration, match[1]+"`") {
-				t.Errorf("docs/configuration.md lacks the %s setting %s", role, match[1])
+				t.Errorf("docs/reference/configuration.md lacks the %s setting %s", role, match[1])
 			}
 		}
 	}
