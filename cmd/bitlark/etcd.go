@@ -115,8 +115,8 @@ func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 		result, err := etcd.RestoreBackup(ctx, time.Now(), backup)
 		if err == nil {
 			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n"+
-				"Streams without a record, and playback at servers that started after the loss, get 503 until each former server has started or is removed from now on, for %v at most after the first server starts.\n",
-				len(backup.KeyDigests), result.NumberFloor, metadata.WriteBackTime)
+				"Streams without a record, and playback at servers that started after the loss, get 503 until each former server has started or is removed from now on.\n",
+				len(backup.KeyDigests), result.NumberFloor)
 		}
 		if err == nil && len(backup.Servers) == 0 {
 			fmt.Printf("No backup names those servers. If all have lost their data-dir, `bitlark remove %s` ends that wait.\n", metadata.UnknownServers)

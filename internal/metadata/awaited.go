@@ -30,7 +30,9 @@ const (
 	restoreIDKey = keyRoot + "restore-id"
 	// UnknownServers is awaited after a restore whose backup names no server, until a server has named the others.
 	UnknownServers cluster.NodeID = "unknown-servers"
-	// WriteBackTime is how long provisional records wait for the former servers, from the first start of a server after a restore.
+	// awaitedLeaseTTL exceeds any wait for the former servers.
+	awaitedLeaseTTL = 10 * 365 * 24 * time.Hour
+	// WriteBackTime is how long restored nodes notify the former servers.
 	WriteBackTime = segment.WindowDuration + 15*time.Second
 )
 
@@ -158,9 +160,8 @@ func (c *Client) listFormerServers(ctx context.Context, backup Backup) (map[clus
 	return addresses, nil
 }
 
-// awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released, or runWriteBackTimer ends the wait.
-// If startsTimer is true, the WriteBackTime begins now.
-func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string, startsTimer bool) error {
+// awaitServers makes the records from before generation, and the absent ones, provisional until each server of addresses is released.
+func (c *Client) awaitServers(ctx context.Context, generation Generation, addresses map[cluster.NodeID][]string) error {
 	lease, err := c.endpoints.grantLease(ctx, awaitedLeaseTTL)
 	if err != nil {
 		return err
@@ -168,13 +169,6 @@ func (c *Client) awaitServers(ctx context.Context, generation Generation, addres
 	writes := []clientv3.Op{clientv3.OpPut(getWriteBackKey(generation.NumberFloor), generation.ID, clientv3.WithLease(lease.ID))}
 	for id, knownAddresses := range addresses {
 		writes = append(writes, buildAwaitedPuts(generation, id, lease.ID, knownAddresses...)...)
-	}
-	if startsTimer {
-		timerWrites, err := c.buildTimerStart(ctx, generation.NumberFloor, lease.ID)
-		if err != nil {
-			return err
-		}
-		writes = append(writes, timerWrites...)
 	}
 	return c.endpoints.commitInGeneration(ctx, newRestoringValue(generation), writes)
 }

@@ -204,10 +204,6 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if len(backup.Servers) == 0 {
 		formerServers[UnknownServers] = nil
 	}
-	startsTimer, err := m.hasLiveLegacyServer(ctx)
-	if err != nil {
-		return RestoreResult{}, err
-	}
 	restoringValue := newRestoringValue(generation)
 	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
 		return RestoreResult{}, err
@@ -231,7 +227,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return RestoreResult{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
 	}
-	if err := m.client.awaitServers(ctx, generation, formerServers, startsTimer); err != nil {
+	if err := m.client.awaitServers(ctx, generation, formerServers); err != nil {
 		return RestoreResult{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),

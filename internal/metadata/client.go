@@ -167,7 +167,6 @@ func (c *Client) Run(ctx context.Context) error {
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
 	loops.Go(func() { c.recoverKeys(ctx) })
 	loops.Go(func() { c.initializeRetainedKeys(ctx) })
-	loops.Go(func() { c.runWriteBackTimer(ctx) })
 	group.Go(func() error { return c.guardHistory(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

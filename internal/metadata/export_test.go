@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -39,23 +38,4 @@ func (c *Client) ExpireKnownServers(ids ...cluster.NodeID) {
 	c.retained.mu.Lock()
 	defer c.retained.mu.Unlock()
 	c.retained.keepServers(ids, -knownServerLifetime)
-}
-
-// AdvanceWriteBackTimer calls advanceWriteBackTimer for the last restore.
-func (c *Client) AdvanceWriteBackTimer(ctx context.Context, deadline *time.Time) (bool, error) {
-	return c.advanceWriteBackTimer(ctx, c.GetPosition().Generation.NumberFloor, deadline)
-}
-
-// PutLiveMember writes the keys of a registration of member that never expires.
-func (m *Maintenance) PutLiveMember(ctx context.Context, member cluster.Member) error {
-	_, err := m.client.endpoints.commitOperations(ctx,
-		clientv3.OpPut(memberPrefix+string(member.ID), encodeValue(member)), clientv3.OpPut(leasePrefix+string(member.ID), encodeValue(member.BootID)))
-	return err
-}
-
-// IsWriteBackTimerRunning reports whether the timer of the restore with numberFloor has started and not expired.
-func (m *Maintenance) IsWriteBackTimerRunning(ctx context.Context, numberFloor uint64) (bool, error) {
-	_, runningKey := getWriteBackTimerKeys(numberFloor)
-	stored, err := m.client.endpoints.readKey(ctx, runningKey)
-	return err == nil && stored.Count > 0, err
 }

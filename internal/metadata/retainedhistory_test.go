@@ -7,11 +7,8 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/testwait"
@@ -159,18 +156,7 @@ func TestServerThatIsRemovedAfterARestoreIsNotAwaitedAgain(t *testing.T) {
 func TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff(t *testing.T) {
 	t.Parallel()
 	etcd, _ := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
-	client, member := returnServer(t, etcd, "other", metadata.RetainedHistory{}), openMaintenance(t, etcd).GetEtcdClient()
-	checkProvisional(t, client, "the restore", true)
-	awaited, err := member.Get(t.Context(), "/bitlark/awaited/", clientv3.WithPrefix())
-	requireSuccess(t, err)
-	_, err = member.Revoke(t.Context(), clientv3.LeaseID(awaited.Kvs[0].Lease)) // As after metadata.WriteBackTime.
-	requireSuccess(t, err)
-	record := getRecord(t, client, "s")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !record.IsProvisional {
-			t.Error("the absent record is final, expected it to be provisional while server a has neither started nor been removed")
-		}
-	})
+	checkProvisional(t, returnServer(t, etcd, "other", metadata.RetainedHistory{}), "the restore", true)
 }
 
 // An etcd outage keeps the last result, so it must follow the write-back without a call of WaitForStreamWatch.

@@ -32,7 +32,7 @@ func (g generationGuard) addFloorHeader(next http.HandlerFunc) http.HandlerFunc 
 	}
 }
 
-// checkPeerHeader takes the header of a peer's response. That of an earlier release has no floor.
+// checkPeerHeader takes the header of a peer's response.
 func (g generationGuard) checkPeerHeader(header http.Header) {
 	if floor, err := strconv.ParseUint(header.Get(headerNumberFloor), 10, 64); err == nil {
 		g.checkPeerFloor(floor)
