@@ -21,11 +21,19 @@ func (s *stream) needsConfirmation(request *queuedRequest, outcome *Outcome) boo
 	return (isIgnoredEnd || isCompetitor || isLateRetry || outcome.Number != 0 && s.isUnconfirmedTail(request)) && !s.isConfirmed(request)
 }
 
-// isUnconfirmedTail reports whether request uploads the tail of the record, and the backup may not have entered the epoch.
-// The backup writes its receipt when it enters the epoch, so the acknowledgement waits.
+// isUnconfirmedTail reports whether request uploads the tail of the record, and the backup has not confirmed that tail.
+// The backup writes its receipt when it enters the epoch, and the acknowledgement waits until that is durable.
 func (s *stream) isUnconfirmedTail(request *queuedRequest) bool {
 	tail := s.record.Tail
-	return s.role == roleOwner && s.confirmedAt.IsZero() && !request.End && request.BroadcastID == tail.BroadcastID && request.Index == tail.Index
+	return s.role == roleOwner && s.partnerSavedNumber < tail.Number && !request.End && request.BroadcastID == tail.BroadcastID && request.Index == tail.Index
+}
+
+// handlePartnerSavedNumber repeats the ping at the next tick while a request waits for the backup's receipt.
+func (s *stream) handlePartnerSavedNumber(number uint64) {
+	s.partnerSavedNumber = max(s.partnerSavedNumber, number)
+	if slices.ContainsFunc(s.deferredRequests, s.isUnconfirmedTail) {
+		s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now
+	}
 }
 
 // isConfirmed relies on the order of one connection: the backup gets a Retain before a later ping.

@@ -89,7 +89,7 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 		n.disk.recordFailure(now)
 	}
 	if key.Epoch == receiptEpoch {
-		s.handleReceiptResult(key)
+		s.handleReceiptResult(key, err)
 		n.endEvent(s)
 		return
 	}

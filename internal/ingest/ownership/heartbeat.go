@@ -110,7 +110,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *ingestpb.Ping) {
 			status.State = ingestpb.EpochState_EPOCH_STATE_SUPERSEDED
 		case s.isOpen():
 			status.State = ingestpb.EpochState_EPOCH_STATE_OPEN
-			status.SavedNumber, status.ExpiredThrough, status.Verified = s.tail.Number, s.window.expiredThrough, s.isVerified()
+			status.SavedNumber, status.ExpiredThrough, status.Verified = s.confirmTail(), s.window.expiredThrough, s.isVerified()
 			status.NeedsSuccessor = s.role == roleOwner && s.transition != nil && !n.hasLease()
 			status.Revision = s.record.Revision
 			s.describeRepair(status)
@@ -180,6 +180,7 @@ func (s *stream) handleStatus(status *ingestpb.StreamStatus, sentAt time.Time) {
 			s.silentSince = now
 		}
 		s.partnerNeedsSuccessor = status.NeedsSuccessor
+		s.handlePartnerSavedNumber(status.SavedNumber)
 		s.handlePartnerRevision(status.Revision)
 		s.handleRepairStatus(status)
 		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)

@@ -18,9 +18,30 @@ func (s *stream) storeReceipt(saved *entry) {
 	s.writeEntry(getReceiptKey(s.name, saved.Number), saved, nil)
 }
 
-// handleReceiptResult does not depend on the outcome of the write, because the segment is saved either way.
-func (s *stream) handleReceiptResult(key segmentlog.Key) {
+// confirmTail returns StreamStatus.SavedNumber. That is 0 while the backup's disk alone does not show that the tail
+// of the record is saved, and confirmTail then repeats a failed write of the receipt. A number of the current
+// epoch is never withheld, because the owner must commit it before its next proof.
+func (s *stream) confirmTail() uint64 {
+	tail := s.window.byNumber[s.tail.Number]
+	if s.role != roleBackup || s.tail.Number != s.record.Tail.Number || tail == nil {
+		return s.tail.Number
+	}
+	if s.failedReceiptNumber == tail.Number && s.node.disk.isHealthy(s.node.now) {
+		s.failedReceiptNumber = 0
+		s.storeReceipt(tail)
+	}
+	if s.receiptWriteCount > 0 || s.failedReceiptNumber == tail.Number {
+		return 0
+	}
+	return tail.Number
+}
+
+// handleReceiptResult completes storeReceipt. The segment is saved even if err is not nil.
+func (s *stream) handleReceiptResult(key segmentlog.Key, err error) {
 	s.receiptWriteCount--
+	if err != nil {
+		s.failedReceiptNumber = max(s.failedReceiptNumber, key.Number)
+	}
 	if s.window.byNumber[key.Number] == nil {
 		s.node.effects.DeleteEntry(key)
 	}

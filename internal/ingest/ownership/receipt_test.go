@@ -12,7 +12,7 @@ import (
 )
 
 // readTakeoverTailAfterCrash crashes both holders at the acknowledgement of a takeover's tail, and restarts the one with holderIndex.
-func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, backupWriteDelay time.Duration) ingestpb.ReadStatus {
+func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, injectDiskFault func(backup *server, until time.Time)) ingestpb.ReadStatus {
 	t.Helper()
 	sim := startIdleBroadcast(t)
 	sim.hasLostData = true // Keeps every disk intact.
@@ -22,8 +22,14 @@ func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, backupWriteDelay 
 	for deadline := sim.now.Add(10 * time.Second); sim.record.Epoch == epoch && sim.now.Before(deadline); {
 		sim.runFor(100 * time.Microsecond)
 	}
-	sim.listHolders()[1].diskHangsUntil = sim.now.Add(backupWriteDelay)
+	if injectDiskFault != nil {
+		injectDiskFault(sim.listHolders()[1], sim.now.Add(time.Second))
+	}
 	number := sim.waitForOutcome(upload).Number
+	for attempt := 0; number == 0 && injectDiskFault != nil && attempt < 5; attempt++ {
+		sim.runFor(2 * time.Second)
+		number = sim.waitForOutcome(owner.submitRequest(newRequest("a", 1))).Number
+	}
 	if tail := sim.record.Tail; number != 2 || tail.Number != 2 || tail.Epoch != epoch {
 		t.Fatalf("number = %d with record %+v, expected a takeover with the tail 2", number, sim.record)
 	}
@@ -37,7 +43,7 @@ func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, backupWriteDelay 
 }
 
 func TestRestartedOwnerServesTheSegmentOfATakeoverAlone(t *testing.T) {
-	if actual := readTakeoverTailAfterCrash(t, 0, 0); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+	if actual := readTakeoverTailAfterCrash(t, 0, nil); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
 		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
 	}
 }
@@ -73,18 +79,26 @@ func TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered(t *testing.T) {
 }
 
 func TestRestartedBackupServesTheSegmentOfATakeoverAlone(t *testing.T) {
-	if actual := readTakeoverTailAfterCrash(t, 1, 0); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+	if actual := readTakeoverTailAfterCrash(t, 1, nil); actual != ingestpb.ReadStatus_READ_STATUS_STORED {
 		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
 	}
 }
 
 func TestRestartedBackupWithASlowDiskServesTheSegmentOfATakeoverAlone(t *testing.T) {
-	actual := readTakeoverTailAfterCrash(t, 1, time.Second)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual != ingestpb.ReadStatus_READ_STATUS_STORED {
-			t.Errorf("status of number 2 = %v, expected it to be stored", actual)
-		}
+	actual := readTakeoverTailAfterCrash(t, 1, func(backup *server, until time.Time) { backup.diskHangsUntil = until })
+	if actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
+	}
+}
+
+// The outage of the metadata store prevents the handover that would replace the backup.
+func TestRestartedBackupWhoseReceiptHasFailedServesTheSegmentOfATakeoverAlone(t *testing.T) {
+	actual := readTakeoverTailAfterCrash(t, 1, func(backup *server, until time.Time) {
+		backup.diskFailsUntil, backup.sim.metadataDownUntil = until, until.Add(time.Hour)
 	})
+	if actual != ingestpb.ReadStatus_READ_STATUS_STORED {
+		t.Errorf("status of number 2 = %v, expected it to be stored", actual)
+	}
 }
 
 // The owner has a pending segment that its backup has never received.

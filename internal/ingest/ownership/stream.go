@@ -43,6 +43,8 @@ type stream struct {
 	unresolvedSince map[uint64]time.Time
 	// receiptWriteCount is the number of receipts that are being written.
 	receiptWriteCount int
+	// failedReceiptNumber is the number of the newest receipt whose write has failed, or 0.
+	failedReceiptNumber uint64
 
 	requests []*queuedRequest
 	// deferredRequests wait for a confirmation of the epoch.
@@ -91,6 +93,8 @@ type epochState struct {
 	partnerRestarted bool
 	partnerSealed    bool
 	partnerRevision  int64 // Of the partner's record.
+	// partnerSavedNumber is the highest StreamStatus.SavedNumber.
+	partnerSavedNumber uint64
 	// partnerNeedsSuccessor is the owner's last StreamStatus.NeedsSuccessor.
 	partnerNeedsSuccessor bool
 	// confirmedAt is the send time of the newest ping that found the epoch open on the partner.
@@ -199,6 +203,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
 	record.ExpiredHolders, record.IsProvisional, record.RestoreID, s.access.isProvisional = nil, false, "", false
+	record.RemovedHolders = nil
 	confirmPresumedEnd(&record)
 	previous, wasKnown := s.record, s.access.known
 	if record.Epoch != previous.Epoch {
