@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -86,8 +87,7 @@ func (s *Service) submitRequest(ctx context.Context, request *ingestpb.SubmitReq
 	for {
 		response := s.submitToOwner(ctx, route, request)
 		if response == nil {
-			return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"the owner of stream %q or the metadata store did not answer within %v", request.Stream, submitTimeout)
+			return nil, s.explainTimeout(request.Stream)
 		}
 		newest := s.routes.mergeRoute(request.Stream, response.Route)
 		switch {
@@ -100,6 +100,14 @@ func (s *Service) submitRequest(ctx context.Context, request *ingestpb.SubmitReq
 		}
 		route = newest
 	}
+}
+
+// explainTimeout returns the 503 for a request of stream that no owner has answered.
+func (s *Service) explainTimeout(stream string) *api.Problem {
+	var blocked *api.Problem
+	s.useNode(func(node *ownership.Node, _ time.Time) { blocked = node.ExplainBlockedRecovery(stream) })
+	return cmp.Or(blocked, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+		"the owner of stream %q or the metadata store did not answer within %v", stream, submitTimeout))
 }
 
 // submitToOwner returns the answer of route's owner, or a redirect as soon as the stream has

@@ -92,17 +92,17 @@ func (c *Client) compareReplacements(ctx context.Context, drainingID cluster.Nod
 }
 
 // selectReplacements returns up to count of servers that are in service. Like the holders of a stream, they
-// are on different hosts, unless all servers that are not draining share one. A server that is down counts for that.
+// are in different failure domains, unless all servers that are not draining share one. A server that is down counts for that.
 func selectReplacements(servers []cluster.Member, count int) (ids []cluster.NodeID) {
-	isHostUsed := make(map[string]bool)
+	isDomainUsed := make(map[string]bool)
 	for _, server := range servers {
 		if !server.Draining {
-			isHostUsed[server.GetHost()] = false
+			isDomainUsed[server.GetFailureDomain()] = false
 		}
 	}
 	for _, server := range servers {
-		if len(ids) < count && server.Live && server.AcceptsClients() && !isHostUsed[server.GetHost()] {
-			ids, isHostUsed[server.GetHost()] = append(ids, server.ID), len(isHostUsed) > 1
+		if len(ids) < count && server.Live && server.AcceptsClients() && !isDomainUsed[server.GetFailureDomain()] {
+			ids, isDomainUsed[server.GetFailureDomain()] = append(ids, server.ID), len(isDomainUsed) > 1
 		}
 	}
 	return ids

@@ -57,14 +57,14 @@ func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, reg
 }
 
 // rankBystanders returns the running servers of region other than the holders. Those that are draining
-// or on a holder's host come last.
+// or in a holder's failure domain come last.
 func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster.Member) []cluster.Member {
-	holderHosts := []string{owner.GetHost(), backup.GetHost()}
+	holderDomains := []string{owner.GetFailureDomain(), backup.GetFailureDomain()}
 	var preferred, others []cluster.Member
 	for _, member := range cluster.RankMembers(string(owner.ID), roster.ListMembers(cluster.RoleServer, region)) {
 		switch {
 		case !member.Live || member.ID == owner.ID || member.ID == backup.ID:
-		case member.Draining || slices.Contains(holderHosts, member.GetHost()):
+		case member.Draining || slices.Contains(holderDomains, member.GetFailureDomain()):
 			others = append(others, member)
 		default:
 			preferred = append(preferred, member)

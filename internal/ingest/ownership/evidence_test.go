@@ -58,7 +58,7 @@ func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {
 }
 
 func TestRetryWithoutAnyAssignmentGetsNo409AfterAJump(t *testing.T) {
-	sim := startIdleBroadcast(t)
+	sim := startIdleBroadcastOn(t, newSimulation(1, 1, 5)) // The vote of one restarted voter does not count.
 	others := sim.listOtherServers(sim.listHolders()...)
 	for _, holder := range sim.listHolders() {
 		holder.crashProcess(time.Hour)

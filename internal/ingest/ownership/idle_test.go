@@ -11,7 +11,10 @@ import (
 
 // startIdleBroadcast returns a cluster of four servers, in which broadcast "a" has saved one segment.
 func startIdleBroadcast(t *testing.T) *simulation {
-	sim := newSimulation(1, 1, 4)
+	return startIdleBroadcastOn(t, newSimulation(1, 1, 4))
+}
+
+func startIdleBroadcastOn(t *testing.T, sim *simulation) *simulation {
 	sim.hasLostData = true // Keeps every disk intact.
 	sim.runFor(15 * time.Second)
 	if outcome := sim.waitForOutcome(sim.servers[0].submitRequest(newRequest("a", 0))); outcome.Number != 1 {

@@ -23,8 +23,8 @@ type backupCandidates struct {
 	distant  []cluster.NodeID
 	local    []cluster.NodeID // In the owner's region.
 	expired  []cluster.NodeID // Without a lease.
-	// hasOtherHost is true if a candidate with a lease is not on the owner's host.
-	hasOtherHost bool
+	// hasLiveOtherDomain is true if a candidate with a lease is not in the owner's failure domain.
+	hasLiveOtherDomain bool
 }
 
 // rankBackups returns the candidates for the backup of stream, best first.
@@ -50,7 +50,7 @@ func (c *backupCache) getCandidates(roster *cluster.Roster, ownerID cluster.Node
 
 func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candidates backupCandidates) {
 	owner, _ := roster.GetMember(ownerID)
-	isAllowed := newHostFilter(roster, owner)
+	isAllowed := newBackupFilter(roster, owner)
 	isLive := func(member cluster.Member) bool { return member.Live && isAllowed(member) }
 	neighbors := roster.ListMembers(cluster.RoleServer, owner.Region)
 	position := max(slices.IndexFunc(neighbors, func(member cluster.Member) bool { return member.ID == ownerID }), 0)
@@ -88,8 +88,8 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 	candidates.expired = selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
 		return !member.Live && isAllowed(member)
 	})
-	candidates.hasOtherHost = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
-		return isLive(member) && member.GetHost() != owner.GetHost()
+	candidates.hasLiveOtherDomain = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
+		return isLive(member) && member.GetFailureDomain() != owner.GetFailureDomain()
 	})
 	return candidates
 }
@@ -103,7 +103,7 @@ func (s *stream) isRebalanceDue() bool {
 	if n.now.Sub(s.rebalanceAt) >= rebalanceTimeout {
 		s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
 	}
-	return s.isHostMoveDue() || s.isRegionMoveDue() || s.votes.isRefused
+	return s.isDomainMoveDue() || s.isRegionMoveDue() || s.votes.isRefused
 }
 
 // isRebalanceTime reports whether a rebalance that is not urgent may run now.
@@ -122,13 +122,13 @@ func (s *stream) isRegionMoveDue() bool {
 	return len(ranking) > 0 && !shareRegion(roster, ranking[0], n.self.ID)
 }
 
-// isHostMoveDue reports whether the backup is on the owner's host although a server of another host
-// runs, as after a drain of that host or its first start. Nothing is saved until the backup has moved.
-func (s *stream) isHostMoveDue() bool {
+// isDomainMoveDue reports whether the backup is in the owner's failure domain although a server of another domain
+// runs, as after a drain of that domain or its first start. Nothing is saved until the backup has moved.
+func (s *stream) isDomainMoveDue() bool {
 	n, roster := s.node, s.node.membership.GetRoster()
 	owner, _ := roster.GetMember(n.self.ID)
 	backup, found := roster.GetMember(s.record.Backup.ID)
-	return found && backup.GetHost() == owner.GetHost() && n.backups.getCandidates(roster, n.self.ID).hasOtherHost
+	return found && backup.GetFailureDomain() == owner.GetFailureDomain() && n.backups.getCandidates(roster, n.self.ID).hasLiveOtherDomain
 }
 
 func shareRegion(roster *cluster.Roster, a, b cluster.NodeID) bool {
@@ -145,12 +145,23 @@ func rotateByStream(ids []cluster.NodeID, stream string) []cluster.NodeID {
 	return slices.Concat(ids[first:], ids[:first])
 }
 
-// newHostFilter returns a predicate for the servers that may be the backup of owner. If the
-// cluster has servers on another host, those on the owner's host may not.
-func newHostFilter(roster *cluster.Roster, owner cluster.Member) func(cluster.Member) bool {
-	isOnOtherHost := func(member cluster.Member) bool { return !member.Draining && member.GetHost() != owner.GetHost() }
-	if slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), isOnOtherHost) {
-		return isOnOtherHost
+// newBackupFilter returns a predicate for the servers that may be the backup of owner. If the
+// cluster has servers in another failure domain, those in the owner's domain may not.
+func newBackupFilter(roster *cluster.Roster, owner cluster.Member) func(cluster.Member) bool {
+	if hasOtherDomain(roster, owner) {
+		return func(member cluster.Member) bool { return isInOtherDomain(member, owner) }
 	}
 	return func(member cluster.Member) bool { return !member.Draining && member.ID != owner.ID }
+}
+
+// hasOtherDomain reports whether roster has a server, running or not, that isInOtherDomain.
+func hasOtherDomain(roster *cluster.Roster, owner cluster.Member) bool {
+	return slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
+		return isInOtherDomain(member, owner)
+	})
+}
+
+// isInOtherDomain reports whether member is outside the failure domain of owner and is not draining.
+func isInOtherDomain(member, owner cluster.Member) bool {
+	return !member.Draining && member.GetFailureDomain() != owner.GetFailureDomain()
 }

@@ -3,6 +3,7 @@ package ownership
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
@@ -24,8 +25,8 @@ type recovery struct {
 	nextAskAt   time.Time
 	answered    bool // A holder that has not restarted has answered.
 
-	// jumpVotes has the revision of the record under which each voter has voted for a jump.
-	jumpVotes         map[cluster.NodeID]int64
+	// jumpVotes has the revision of the record under which each process has voted for a jump.
+	jumpVotes         map[metadata.Holder]int64
 	nextVoteRequestAt time.Time
 }
 
@@ -73,7 +74,7 @@ func (s *stream) advanceRecovery() {
 		return
 	}
 	if s.recovery == nil {
-		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), jumpVotes: make(map[cluster.NodeID]int64), silentSince: now}
+		s.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), jumpVotes: make(map[metadata.Holder]int64), silentSince: now}
 	}
 	s.requestJumpVotes()
 	if now.Before(s.recovery.nextAskAt) {
@@ -184,12 +185,43 @@ func (s *stream) findRecoveryReason() Reason {
 		return ReasonJump
 	case s.node.now.Sub(s.recovery.silentSince) < jumpDelay:
 		return reasonNone
-	case owner != nil || backup != nil: // One restart is enough to stop all saves and proofs.
-		return ReasonJump
-	case s.hasRunningHolder() || !s.hasJumpQuorum():
+	case s.hasRunningHolder() || !s.collectStopEvidence().ProvesStop(s.record):
 		return reasonNone
 	}
 	return ReasonJump
+}
+
+// collectStopEvidence takes a holder that the roster lacks for removed. The swap of the jump verifies that.
+func (s *stream) collectStopEvidence() StopEvidence {
+	evidence := StopEvidence{Votes: make(map[metadata.Holder]bool), RestartedHolders: make(map[cluster.NodeID]bool)}
+	for voter, revision := range s.recovery.jumpVotes {
+		if revision == s.record.Revision {
+			evidence.Votes[voter] = true
+		}
+	}
+	for _, id := range []cluster.NodeID{s.record.Owner.ID, s.record.Backup.ID} {
+		if s.recovery.tailReports[id] != nil || s.recovery.unreadableTails[id] {
+			evidence.RestartedHolders[id] = true
+		} else if _, isRegistered := s.node.membership.GetRoster().GetMember(id); !isRegistered {
+			evidence.RemovedHolders = append(evidence.RemovedHolders, id)
+		}
+	}
+	return evidence
+}
+
+// ExplainBlockedRecovery returns a 503 with the operator's step if this server lacks the evidence to replace
+// the unresponsive holders of the stream name. Otherwise it returns nil.
+func (n *Node) ExplainBlockedRecovery(name string) *api.Problem {
+	s := n.streamsByName[name]
+	if s == nil || s.recovery == nil || n.now.Sub(s.recovery.silentSince) < jumpDelay || s.hasRunningHolder() {
+		return nil
+	}
+	evidence := s.collectStopEvidence()
+	if evidence.ProvesStop(s.record) {
+		return nil
+	}
+	return newUnavailable("stream %q may still be saved by the unresponsive servers %v, and too few of its voters exclude that; "+
+		"start those servers, or run `bitlark remove` for each that has stopped permanently", name, evidence.listUnknownHolders(s.record))
 }
 
 func (s *stream) hasRunningHolder() bool {

@@ -114,7 +114,8 @@ func (s *stream) advanceRequests() {
 		s.observeUpload(&request.Request)
 		expired := s.isExpired(request)
 		if expired {
-			request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has no working pair of servers yet", s.name)})
+			problem := cmp.Or(s.node.ExplainBlockedRecovery(s.name), newUnavailable("stream %q has no working pair of servers yet", s.name))
+			request.Respond(Outcome{Record: s.record, Problem: problem})
 		}
 		return expired
 	})
@@ -177,7 +178,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		}
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && !s.isHostMoveDue() {
+	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && !s.isDomainMoveDue() {
 		s.rateLimit = s.chargeUpload(&request.Request)
 		s.startSave(&request.Request)
 		request.assigned = s.pending.getKey()

@@ -53,15 +53,15 @@ func (n *Node) RankRetainers(stream string) []cluster.NodeID {
 		others := slices.DeleteFunc(members, func(member cluster.Member) bool { return member.ID == owner.ID || member.ID == backup.ID })
 		members = append([]cluster.Member{owner, backup}, others...)
 	}
-	var hosts []string
+	var domains []string
 	var preferred, others []cluster.NodeID
 	for _, member := range members {
 		switch {
 		case !member.Live || member.Draining || len(preferred) == maxRetainerCandidates:
-		case slices.Contains(hosts, member.GetHost()):
+		case slices.Contains(domains, member.GetFailureDomain()):
 			others = append(others, member.ID)
 		default:
-			preferred, hosts = append(preferred, member.ID), append(hosts, member.GetHost())
+			preferred, domains = append(preferred, member.ID), append(domains, member.GetFailureDomain())
 		}
 	}
 	ranking := append(preferred, others...)

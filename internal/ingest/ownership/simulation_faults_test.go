@@ -28,6 +28,8 @@ type faults struct {
 	// but every other promise holds. Otherwise one disk loses data between two recoveries.
 	isLossUnlimited bool
 	hasLostData     bool
+	// duplicatedServers still run, although another machine has their ID and their index in simulation.servers.
+	duplicatedServers []*server
 	// failsAtNextSwap starts an outage of the metadata store when a swap is sent.
 	failsAtNextSwap bool
 	// nextSwapPause pauses a server between its decision to swap and the request.

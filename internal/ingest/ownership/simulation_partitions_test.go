@@ -25,11 +25,11 @@ func (sim *simulation) hasLease(holder metadata.Holder) bool {
 // recordJump must precede the swap of next.
 func (sim *simulation) recordJump(next metadata.StreamRecord) {
 	isClosedByJump := func(r metadata.EpochRange) bool {
-		return r.Unresolved && r.Epoch == sim.record.Epoch && len(r.Witnesses) == 2
+		return r.Unresolved && r.Epoch == sim.record.Epoch && (len(r.Witnesses) == 2 || len(sim.duplicatedServers) > 0)
 	}
-	if owner, backup := sim.record.Owner, sim.record.Backup; slices.ContainsFunc(next.Ranges, isClosedByJump) &&
-		sim.findServer(backup.ID).getProcess() == backup {
-		sim.jumpedOwners[sim.record.Epoch] = owner
+	isBackup := func(s *server) bool { return s.getProcess() == sim.record.Backup }
+	if slices.ContainsFunc(next.Ranges, isClosedByJump) && slices.ContainsFunc(slices.Concat(sim.servers, sim.duplicatedServers), isBackup) {
+		sim.jumpedOwners[sim.record.Epoch] = sim.record.Owner
 	}
 }
 

@@ -50,6 +50,8 @@ type server struct {
 	draining                                                      bool
 	// dropsActivations makes the server learn of records only from the metadata store.
 	dropsActivations bool
+	// routes overrides, for this sender, the machine that has a server ID.
+	routes map[cluster.NodeID]*server
 }
 
 func newServer(sim *simulation, index, region int) *server {
@@ -154,7 +156,7 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 }
 
 func (s *server) SendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
-	sim, target := s.sim, s.sim.findServer(to)
+	sim, target := s.sim, cmp.Or(s.routes[to], s.sim.findServer(to))
 	s.lastPrepared = cmp.Or(message.GetPrepared(), s.lastPrepared)
 	if len(payload) > 0 && target != s {
 		sim.sentBodyCount++
@@ -265,7 +267,8 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 		return
 	}
 	s.callMetadata(func() {
-		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease); swapped {
+		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease) &&
+			!slices.ContainsFunc(record.RemovedHolders, sim.isRegistered); swapped {
 			sim.recordJump(record)
 			s.storeRecord(record)
 			sim.checkRanges(record)

@@ -163,7 +163,7 @@ func (s *stream) selectHolders(tail *unsavedSegment) (owner, backup *candidate) 
 	}
 
 	ownerMember, _ := t.roster.GetMember(owner.holder.ID)
-	isAllowed := newHostFilter(t.roster, ownerMember)
+	isAllowed := newBackupFilter(t.roster, ownerMember)
 	backups := slices.DeleteFunc(preferred, func(id cluster.NodeID) bool {
 		member, found := t.roster.GetMember(id)
 		return !found || !isAllowed(member)
@@ -212,11 +212,12 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next := previous
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
-	next.Voters = s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
+	voters := s.node.voters.getVoters(s.transition.roster, owner.ID, backup.ID)
+	next.Voters, next.JumpQuorum, next.ColocatedVoters = voters.processes, countJumpQuorum(len(voters.processes)), voters.colocated
 	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
-	next.JumpQuorum = countJumpQuorum(len(next.Voters))
-	if reason == ReasonJump && len(s.recovery.tailReports) == 0 {
+	if reason == ReasonJump && len(s.recovery.tailReports) < 2 {
 		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
+		next.RemovedHolders = s.collectStopEvidence().RemovedHolders
 	}
 	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.SegmentRecord
@@ -270,6 +271,7 @@ func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	endBroadcast(&retired)
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
 	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
+	retired.ColocatedVoters = nil
 	return retired
 }
 

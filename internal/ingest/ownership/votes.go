@@ -83,12 +83,12 @@ func (s *stream) handlePairVote(voter metadata.Holder, vote *ingestpb.PairVote, 
 // requestJumpVotes asks the voters shortly before the jump is due, because a request ends their votes for the pair.
 func (s *stream) requestJumpVotes() {
 	r, now := s.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 0 || s.hasRunningHolder() {
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 1 || s.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
 	for _, voter := range slices.Concat(s.record.Voters, s.record.PreviousVoters) {
-		if r.jumpVotes[voter.ID] != s.record.Revision {
+		if r.jumpVotes[voter] != s.record.Revision {
 			request := &ingestpb.JumpVoteRequest{Epoch: s.record.Epoch, Revision: s.record.Revision}
 			s.sendMessage(voter.ID, &ingestpb.Message{Kind: &ingestpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
 		}
@@ -101,33 +101,15 @@ func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request
 	cast.closedEpoch = max(cast.closedEpoch, request.Epoch)
 	n.ballots[stream] = cast
 	if n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay {
-		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: &ingestpb.JumpVote{Revision: request.Revision}}}, nil)
+		vote := &ingestpb.JumpVote{Revision: request.Revision, BootId: uint64(n.self.BootID)}
+		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: vote}}, nil)
 	}
 }
 
 func (s *stream) handleJumpVote(from cluster.NodeID, vote *ingestpb.JumpVote) {
 	if s.recovery != nil && vote.Revision == s.record.Revision {
-		s.recovery.jumpVotes[from] = vote.Revision
+		s.recovery.jumpVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
 	}
-}
-
-func (s *stream) countJumpVotes(voters []metadata.Holder) (voteCount int) {
-	for _, voter := range voters {
-		if s.recovery.jumpVotes[voter.ID] == s.record.Revision {
-			voteCount++
-		}
-	}
-	return voteCount
-}
-
-// hasJumpQuorum reports whether the pair can get no more votes. An operator who has removed both
-// holders has stated that they are stopped for good.
-func (s *stream) hasJumpQuorum() bool {
-	roster := s.node.membership.GetRoster()
-	_, hasOwner := roster.GetMember(s.record.Owner.ID)
-	_, hasBackup := roster.GetMember(s.record.Backup.ID)
-	hasVotes := s.countJumpVotes(s.record.Voters) >= s.record.JumpQuorum && s.countJumpVotes(s.record.PreviousVoters) >= s.record.PreviousJumpQuorum
-	return hasVotes || (!hasOwner && !hasBackup)
 }
 
 func (n *Node) expireBallots() {
