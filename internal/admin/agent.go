@@ -139,8 +139,6 @@ func callNodeWithBody[Result any](ctx context.Context, transport http.RoundTripp
 		switch problem := new(api.Problem); {
 		case response.StatusCode == http.StatusOK:
 			err = json.NewDecoder(response.Body).Decode(&result)
-		case response.StatusCode == http.StatusNotFound:
-			err = errRouteMissing
 		case json.NewDecoder(response.Body).Decode(problem) == nil && problem.Type == api.ProblemNodeInUse:
 			return result, problem
 		default:

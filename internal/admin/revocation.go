@@ -37,9 +37,6 @@ type receipt struct {
 	HoldsStream bool `json:"holds_stream"`
 }
 
-// errRouteMissing is how a server of 074a7c2 answers a revocation. It learns of them only from etcd.
-var errRouteMissing = errors.New("the internal route does not exist")
-
 var errOwnerUnconfirmed = errors.New("the earlier key is revoked, but its owner may not know that; repeat the request")
 
 // Recipient is the part of a server that applies revocations.
@@ -200,7 +197,7 @@ func (r Revoker) informHolders(ctx context.Context, revocation metadata.Revocati
 	}
 	deliveries.Wait() // The backup also stores the window that a takedown deletes.
 	hasBackupLeft := backupErr == nil && (backupReceipt.BootID != backup.BootID || (isTakedown && !backupReceipt.HoldsStream))
-	return ownerErr == nil || errors.Is(ownerErr, errRouteMissing) || hasBackupLeft || r.isGone(ctx, owner, ownerErr) || r.isGone(ctx, backup, backupErr)
+	return ownerErr == nil || hasBackupLeft || r.isGone(ctx, owner, ownerErr) || r.isGone(ctx, backup, backupErr)
 }
 
 // deliverRevocation sends revocation to a holder directly and through its partner, and returns the first receipt.
@@ -217,7 +214,7 @@ func (r Revoker) deliverRevocation(ctx context.Context, revocation metadata.Revo
 		}
 	})
 	direct, err := sendRevocation(ctx, r.Transport, revocation, to, to)
-	if err == nil || errors.Is(err, errRouteMissing) {
+	if err == nil {
 		cancel()
 	}
 	if relay.Wait(); err != nil && relayErr == nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -51,7 +50,7 @@ func (r Revoker) saveRevocation(ctx context.Context, revocation metadata.Revocat
 		requests.Go(func() {
 			for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
 				_, err := callNodeWithBody[struct{}](ctx, r.Transport, http.MethodPost, server.ID, pathSaveRevocation, bytes.NewReader(body))
-				if err == nil || errors.Is(err, errRouteMissing) { // A fleet of 074a7c2 has no server that could confirm.
+				if err == nil {
 					isSaved.Store(true)
 					cancel()
 				}

@@ -144,7 +144,7 @@ func (s *Service) getServerStatus(request *http.Request) (api.ServerStatus, erro
 }
 
 // drainServer refuses a drain that could not finish, because only a restart undoes a drain. The roster may be
-// outdated, so the server checks that again in etcd, unless it runs an earlier release.
+// outdated, so the server checks that again in etcd.
 func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 	server, err := s.findServer(request)
 	if err != nil {

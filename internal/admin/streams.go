@@ -78,7 +78,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
-	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save, and 074a7c2 does not poll it.
+	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
 	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"path"
@@ -143,7 +142,7 @@ func pollTakedowns(ctx context.Context, transport http.RoundTripper, table Taked
 	transport = progressTransport{next: transport, reportProgress: func() { idleTimer.Reset(deliveryTimeout) }}
 	query := url.Values{queryKnownDigest: {mergedDigest, computeTakedownDigest(table.GetTakedowns())}}
 	list, err := callNode[takedownList](ctx, transport, http.MethodGet, id, pathTakedowns+"?"+query.Encode())
-	if err != nil && !errors.Is(err, errRouteMissing) {
+	if err != nil {
 		return "", err
 	}
 	if list.Takedowns != nil {

@@ -297,17 +297,6 @@ func TestEtcdOutageWithAFurtherFailureStopsNoSegment(t *testing.T) {
 	}
 }
 
-func TestServersOfTheLastReleaseAreWitnesses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fleet := startViewFleet(t, "a.1 a.2 a.3")
-		fleet.mu.Lock()
-		fleet.servers["a.2"].pollHandler, fleet.servers["a.3"].pollHandler = http.NotFoundHandler(), http.NotFoundHandler()
-		fleet.mu.Unlock()
-		fleet.setFaults("a.1 a.2 a.3", "")
-		fleet.expectStatus(t, "a.1", segmentPath, time.Minute, http.StatusOK)
-	})
-}
-
 // The two servers see the same as in an outage of etcd with a crash of the third.
 func TestMajorityThatIsCutOffDeliversNoSegmentAfterATakedown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

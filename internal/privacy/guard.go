@@ -26,7 +26,7 @@ func (p *Policy) NewGuard(next http.Handler) http.Handler {
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if current := p.getRules(); len(current.patterns) == 0 && len(current.undeclaredMembers) == 0 && p.isViewCurrent() {
+		if current := p.getRules(); len(current.patterns) == 0 && p.isViewCurrent() {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -44,13 +44,7 @@ func (p *Policy) checkRequest(request *http.Request) error {
 			"node %s reaches neither etcd nor another node, so it cannot tell whether stream %s is private", p.options.Self.ID, stream)
 	}
 	current := p.getRules()
-	isPrivate := current.isPrivate(stream)
-	if len(current.patterns) == 0 && len(current.undeclaredMembers) > 0 {
-		if isPrivate, err = p.probe.isPrivate(stream, p.options.Self.Region, current.undeclaredMembers); err != nil {
-			return err
-		}
-	}
-	if !isPrivate {
+	if !current.isPrivate(stream) {
 		return nil
 	}
 	signed := getSignature(request)

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -80,10 +79,6 @@ func (p *Policy) pollPeer(ctx context.Context, id cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, maxEtcdSilence)
 	defer cancel()
 	sentAt := time.Now()
-	if member, _ := p.options.Metadata.GetRoster().GetMember(id); member.PrivacySummary == "" {
-		// During a rolling upgrade from 074a7c2, a peer's only answer is its TLS handshake.
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.recordPeerContact(sentAt) }})
-	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+string(id)+"/", nil)
 	if err != nil {
 		return err

@@ -32,31 +32,7 @@ func (n *testNode) getJoinStatus() int {
 	return recorder.Code
 }
 
-// A node of 074a7c2 publishes no summary, accepts a connection of any protocol, and never answers this one.
-func TestEtcdOutageDuringARollingUpgradeStopsNoPublicStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, fabric := startNodeWithoutEtcd(t, "")
-		fabric.StartNetwork(t, "peer")
-		peertest.StartService(t, node.policy.FollowPeers)
-		for startedAt := time.Now(); time.Since(startedAt) < time.Minute; time.Sleep(100 * time.Millisecond) {
-			if status := node.getJoinStatus(); status != http.StatusOK {
-				t.Fatalf("join after %v = %d, expected 200", time.Since(startedAt), status)
-			}
-		}
-	})
-}
-
-func TestNodeThatIsCutOffDuringARollingUpgradeCallsNoStreamPublic(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node, _ := startNodeWithoutEtcd(t, "")
-		peertest.StartService(t, node.policy.FollowPeers)
-		if status := node.getJoinStatus(); status != http.StatusServiceUnavailable {
-			t.Fatalf("join = %d, expected 503", status)
-		}
-	})
-}
-
-func TestUpgradedPeerThatDoesNotAnswerConfirmsNothing(t *testing.T) {
+func TestPeerThatDoesNotAnswerConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, fabric := startNodeWithoutEtcd(t, "{}")
 		fabric.StartNetwork(t, "peer")

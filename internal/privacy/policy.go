@@ -50,7 +50,6 @@ type Options struct {
 // Policy is one node's view of the cluster's private streams. It is safe for concurrent use.
 type Policy struct {
 	options Options
-	probe   *releasedNodeProbe
 	current atomic.Pointer[rules]
 	// lastPeerContact is when the node sent the last request for a summary that a peer answered.
 	lastPeerContact atomic.Pointer[time.Time]
@@ -72,8 +71,6 @@ type rules struct {
 	secrets      credentials.Secrets
 	// summary is the encoded summary of declarations.
 	summary string
-	// undeclaredMembers run a release that does not publish its settings.
-	undeclaredMembers []cluster.Member
 }
 
 // NewPolicy reads the declarations that an earlier process has stored, and publishes their summary.
@@ -84,7 +81,7 @@ func NewPolicy(options Options) (*Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Policy{options: options, probe: newReleasedNodeProbe(), declarations: declarations}
+	p := &Policy{options: options, declarations: declarations}
 	p.lastPeerContact.Store(new(time.Time))
 	p.current.Store(new(rules))
 	p.getRules()
@@ -127,7 +124,6 @@ func (p *Policy) updateRules() {
 		merged.patterns = append(merged.patterns, strings.Fields(member.Privacy.Patterns)...)
 	}
 	merged.patterns = slices.Compact(slices.Sorted(slices.Values(merged.patterns)))
-	merged.undeclaredMembers = slices.DeleteFunc(members, func(member cluster.Member) bool { return member.Privacy.DeclaredAt != 0 || !member.Live })
 	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
 	correctedIDs := p.declarations.listCorrections(otherSummaries)
 	summary := p.declarations.buildSummary(correctedIDs)

@@ -106,10 +106,11 @@ func TestGuard(t *testing.T) {
 
 func TestGuardRenewsTheTokenOnlyWithA503(t *testing.T) {
 	for expected, member := range map[int]cluster.Member{
-		http.StatusServiceUnavailable: {ID: "undeclared", Role: cluster.RoleServer, Live: true},
+		http.StatusServiceUnavailable: declareMember("a", 1),
 		http.StatusForbidden:          declareMember("a", 1, "paid-*"),
 	} {
 		node, recorder, claims := newTestNode(t, "", member), httptest.NewRecorder(), token.Claims{ViewerID: 1, Stream: "paid-1", Server: "self"}
+		node.isEtcdSilent = true
 		claims.RenewExpiry(time.Now())
 		node.guard.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/streams/paid-1/live?token="+node.policy.options.Signer.SignToken(claims), nil))
 		if link := recorder.Header().Get("Link"); recorder.Code != expected || (link != "") != (expected == http.StatusServiceUnavailable) {
@@ -135,7 +136,6 @@ func TestOnlyTheDeclaringNodesEndPrivacy(t *testing.T) {
 			{"empty etcd", nil, http.StatusForbidden},
 			{"one node is removed", []cluster.Member{declareMember("a", 2, "paid-*")}, http.StatusForbidden},
 			{"the other drops the setting", []cluster.Member{declareMember("a", 3)}, http.StatusOK},
-			{"a released node does not answer", []cluster.Member{{ID: "c", Role: cluster.RoleServer, Live: true}}, http.StatusServiceUnavailable},
 		} {
 			if restartsEachStep {
 				node = newTestNode(t, dataDirectory)

@@ -32,15 +32,12 @@ func readDeclarations(dataDirectory string, logger *slog.Logger) (declarationTab
 		return nil, fmt.Errorf("data-dir: read %s: %w", fileName, err)
 	}
 	maps.Copy(declarations, stored)
-	for id, declared := range stored { // A file of 074a7c2 lacks newestSecretsKey.
-		declarations.mergeDeclaration(id, declared)
-	}
+	declarations.addNewestSecrets()
 	return declarations, nil
 }
 
 // Run follows the roster and stores each change of the declarations, until ctx ends.
 func (p *Policy) Run(ctx context.Context) error {
-	defer p.probe.transport.CloseIdleConnections()
 	var stored declarationTable
 	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.WaitForTick(ctx, storeInterval) {
 		declarations := p.getRules().declarations

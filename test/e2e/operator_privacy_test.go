@@ -72,14 +72,3 @@ func TestNodesWithoutTheSettingKeepStreamsPrivate(t *testing.T) {
 	c.RestartNodes("metadata-0", "server-0-0")
 	checkUnsignedRequestsFail(t, c, "server-0-0")
 }
-
-func TestUpgradedNodesKeepThePrivateStreamsOfReleasedNodes(t *testing.T) {
-	t.Parallel()
-	c, _ := startPartlyPrivateCluster(t, testcluster.BuildCommandAtCommit(t, testcluster.FirstReleaseCommit, "cmd/bitlark"))
-	startBroadcast(t, c, "free", broadcastOptions{})
-	for _, id := range []string{"added-server", "added-directory"} {
-		c.RestartNodes(id)
-		checkUnsignedRequestsFail(t, c, id)
-		waitForSuccess(t, c.GetNode(id).URL+"/v1/streams/free/live")
-	}
-}

@@ -78,9 +78,6 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		return cluster.Member{}, time.Duration(response.RetryNanoseconds), fmt.Errorf("route a viewer of stream %q: %w", request.Stream, placement.ErrStreamUnconfirmed)
 	}
 	target, _ = a.options.Metadata.GetRoster().GetMember(cluster.NodeID(call.response.Target))
-	if request.IsReturning && target.Region != request.Region { // A directory node of an earlier version ignores IsReturning.
-		target = cluster.Member{}
-	}
 	return target, time.Duration(call.response.RetryNanoseconds), nil
 }
 
