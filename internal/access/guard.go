@@ -1,0 +1,102 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/signature"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/token"
+)
+
+const (
+	// leaseWaitTimeout gives a server that has just resumed from a pause the time for one renewal.
+	leaseWaitTimeout  = timeouts.ProofInterval + timeouts.PathAllowance
+	leasePollInterval = 50 * time.Millisecond
+)
+
+var errEtcdSilent = errors.New("etcd does not answer")
+
+// Guard is the ViewerGuard of a node. It requires a signature for a private stream, and a lease for any stream.
+type Guard struct {
+	Self     cluster.NodeID
+	Policies PolicySource
+	// Leases is nil on a directory node, which only redirects to servers and forwards their responses.
+	Leases *Leases
+	Signer *token.Signer
+}
+
+// ServeViewer implements ViewerGuard. Without a lease next still runs, because its redirect leads a viewer out of a
+// partitioned region, and its subscription or window read brings a lease. Only a successful response is withheld.
+func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	stream, err := api.GetStreamName(request)
+	var lease Lease
+	if err == nil {
+		lease = g.getLease(stream)
+		err = g.checkSignature(request, stream, lease.Policy)
+	}
+	switch {
+	case err != nil:
+		g.writeRefusal(writer, request, err)
+	case g.Leases == nil || lease.IsValid():
+		next.ServeHTTP(writer, request)
+	default:
+		gate := &responseGate{writer: writer, guard: g, request: request, stream: stream, takedownEpoch: lease.Policy.TakedownEpoch}
+		next.ServeHTTP(gate, request)
+	}
+}
+
+func (g *Guard) getLease(stream string) Lease {
+	if g.Leases == nil {
+		return Lease{Policy: g.Policies.GetPolicy(stream)}
+	}
+	return g.Leases.GetLease(stream)
+}
+
+// authorizeResponse decides on the response to a request that has arrived without a lease, under takedownEpoch.
+func (g *Guard) authorizeResponse(request *http.Request, stream string, takedownEpoch uint64) error {
+	ctx, cancel := context.WithTimeout(request.Context(), leaseWaitTimeout)
+	defer cancel()
+	lease := g.Leases.GetLease(stream)
+	for ; !lease.IsValid(); lease = g.Leases.GetLease(stream) {
+		if !timing.SleepFor(ctx, leasePollInterval) {
+			return fmt.Errorf("server %s cannot tell whether stream %s is private or taken down: no majority of the stream's servers answers, and %w",
+				g.Self, stream, cmp.Or(*g.Leases.renewalErr.Load(), errEtcdSilent))
+		}
+	}
+	if lease.Policy.TakedownEpoch != takedownEpoch { // The handler may have selected its segment before that.
+		return fmt.Errorf("server %s has learned of a takedown of stream %s during this request", g.Self, stream)
+	}
+	return g.checkSignature(request, stream, lease.Policy)
+}
+
+func (g *Guard) checkSignature(request *http.Request, stream string, policy Policy) error {
+	if !policy.IsPrivate {
+		return nil
+	}
+	_, signed := api.SplitTokenAndSignature(request)
+	if signed == "" {
+		signed = request.URL.Query().Get(api.QuerySignature)
+	}
+	secrets := g.Policies.GetSecrets()
+	if signed != "" && len(secrets) == 0 {
+		return fmt.Errorf("stream %s is private, and node %s has no playback secret", stream, g.Self)
+	}
+	if cause := signature.VerifySignature(secrets, stream, signed, time.Now()); cause != nil {
+		return api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
+	}
+	return nil
+}
+
+func (g *Guard) writeRefusal(writer http.ResponseWriter, request *http.Request, err error) {
+	api.SetPlaybackHeaders(writer.Header())
+	g.Signer.RenewOnRefusal(writer.Header(), request.URL, err)
+	api.WriteError(writer, err)
+}

@@ -1,0 +1,91 @@
+package access
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"net/http"
+
+	"bitlark.example/bitlark/internal/api"
+)
+
+// Class states who may use a route. The zero value is invalid.
+type Class int
+
+const (
+	// ClassPublic needs no credential. The route must reveal no media and no playlist.
+	ClassPublic Class = iota + 1
+	// ClassViewer reveals the media or a playlist of the {stream} in its pattern. Options.Viewers checks each request.
+	ClassViewer
+	// ClassSlotOwner changes the slot that the request's token names. Its handler verifies the token to find that slot.
+	ClassSlotOwner
+	// ClassPublisher needs the stream key. The stream's owner verifies it, in order with the saves.
+	ClassPublisher
+	// ClassAdmin needs the admin token. Its requests have an api.Command.
+	ClassAdmin
+)
+
+// Options configures a Mux.
+type Options struct {
+	// Viewers is required for routes of ClassViewer.
+	Viewers ViewerGuard
+	// AdminToken authorizes ClassAdmin. With "", every such request is refused.
+	AdminToken string
+}
+
+// ViewerGuard checks the requests of ClassViewer. Guard implements it.
+type ViewerGuard interface {
+	// ServeViewer either calls next or refuses request.
+	ServeViewer(writer http.ResponseWriter, request *http.Request, next http.Handler)
+}
+
+// Mux is an http.ServeMux whose routes each have a Class.
+type Mux struct {
+	options Options
+	routes  http.ServeMux
+}
+
+// NewMux returns a Mux without routes.
+func NewMux(options Options) *Mux { return &Mux{options: options} }
+
+// Handle registers handler for an http.ServeMux pattern. It panics if class is invalid or cannot be checked.
+func (m *Mux) Handle(pattern string, class Class, handler http.Handler) {
+	switch viewers := m.options.Viewers; {
+	case class == ClassPublic, class == ClassSlotOwner, class == ClassPublisher:
+		m.routes.Handle(pattern, handler)
+	case class == ClassViewer && viewers != nil:
+		m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { viewers.ServeViewer(writer, request, handler) })
+	case class == ClassAdmin:
+		m.routes.Handle(pattern, requireAdmin(m.options.AdminToken, handler))
+	default:
+		panic(fmt.Sprintf("route %q has access class %d, which this Mux cannot check", pattern, class))
+	}
+}
+
+// HandleFunc is Handle for a function.
+func (m *Mux) HandleFunc(pattern string, class Class, handler http.HandlerFunc) {
+	m.Handle(pattern, class, handler)
+}
+
+// ServeHTTP implements http.Handler.
+func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	m.routes.ServeHTTP(writer, request)
+}
+
+// FindPattern returns the pattern of the route of request.
+func (m *Mux) FindPattern(request *http.Request) string {
+	_, pattern := m.routes.Handler(request)
+	return pattern
+}
+
+func requireAdmin(token string, next http.Handler) http.HandlerFunc {
+	expected := sha256.Sum256([]byte(token)) // Digests also hide the token's length.
+	return func(writer http.ResponseWriter, request *http.Request) {
+		actual := sha256.Sum256([]byte(api.GetBearerToken(request.Header)))
+		if token == "" || subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
+			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
+			return
+		}
+		next.ServeHTTP(writer, api.AttachCommand(request))
+	}
+}
