@@ -72,6 +72,12 @@ type StreamRecord struct {
 	FormerHolders []cluster.NodeID `json:"former_holders,omitempty"`
 	// FormerLastNumbers has the highest number that each of FormerHolders may store. An earlier release omits it.
 	FormerLastNumbers map[cluster.NodeID]uint64 `json:"former_last_numbers,omitempty"`
+	// FormerLeaseGroups are those of earlier epochs whose holders may still renew a lease.
+	FormerLeaseGroups []LeaseGroup `json:"former_lease_groups,omitempty"`
+	// TakedownEpoch and TakenDownThrough are the Epoch and LastNumber of the latest Takedown. They reach a
+	// lease group whose members have all missed it.
+	TakedownEpoch    uint64 `json:"takedown_epoch,omitempty"`
+	TakenDownThrough uint64 `json:"taken_down_through,omitempty"`
 }
 
 // SegmentRecord identifies a numbered segment and the upload that created it.

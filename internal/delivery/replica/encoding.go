@@ -24,8 +24,9 @@ type status struct {
 }
 
 func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
-	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream)}
-	if anchor := to.getAnchor(); anchor.clockID != 0 && !r.proof.ValidAt.IsZero() {
+	anchor := to.getAnchor()
+	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream), Lease: r.hub.encodeLease(r.stream, anchor)}
+	if anchor.clockID != 0 && !r.proof.ValidAt.IsZero() {
 		encoded.Proof = &replicapb.Proof{
 			NewestNumber: r.proof.NewestNumber,
 			Ended:        r.proof.Ended,

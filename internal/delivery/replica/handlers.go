@@ -37,8 +37,12 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
 	stream := control.Stream
-	if takedown := cmp.Or(control.GetStatus(), control.GetProbeReply()).GetTakedown(); takedown != nil {
+	encoded := cmp.Or(control.GetStatus(), control.GetProbeReply())
+	if takedown := encoded.GetTakedown(); takedown != nil {
 		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
+	}
+	if lease := encoded.GetLease(); lease != nil && batch.ReceiverClockId == h.clock.id {
+		h.addLease(stream, lease, now)
 	}
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:

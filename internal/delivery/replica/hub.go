@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/segment"
@@ -51,6 +52,8 @@ type Options struct {
 	Roster  cluster.RosterSource
 	Locator Locator
 	Window  Window
+	// Leases, unless nil, are passed on with each status.
+	Leases *access.Leases
 	// IsSegmentStored reports whether the Window has a segment on this server. It is called without a lock. Nil means true.
 	IsSegmentStored func(stream string, number uint64) bool
 	// ChargeEgress is called with the payload size of each segment sent to another server. It

@@ -7,6 +7,7 @@
 package ingestpb
 
 import (
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -344,7 +345,7 @@ func (x *Checkpoint) GetRevision() int64 {
 // Message is one step of the ownership protocol. Messages may be lost, duplicated and reordered.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for ping and pong, which cover all streams of a pair of servers.
+	// Empty for ping, pong and the lease messages, which cover all streams of a pair of servers.
 	Stream string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -364,6 +365,8 @@ type Message struct {
 	//	*Message_AssignmentQuery
 	//	*Message_JumpVoteRequest
 	//	*Message_JumpVote
+	//	*Message_LeaseRequest
+	//	*Message_LeaseAnswer
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// In a pong and a prepared: why the sender's disk cannot store segments, or empty.
 	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
@@ -559,6 +562,24 @@ func (x *Message) GetJumpVote() *JumpVote {
 	return nil
 }
 
+func (x *Message) GetLeaseRequest() *LeaseRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_LeaseRequest); ok {
+			return x.LeaseRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLeaseAnswer() *LeaseAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_LeaseAnswer); ok {
+			return x.LeaseAnswer
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetDiskFault() string {
 	if x != nil {
 		return x.DiskFault
@@ -634,6 +655,14 @@ type Message_JumpVote struct {
 	JumpVote *JumpVote `protobuf:"bytes,18,opt,name=jump_vote,json=jumpVote,proto3,oneof"`
 }
 
+type Message_LeaseRequest struct {
+	LeaseRequest *LeaseRequest `protobuf:"bytes,30,opt,name=lease_request,json=leaseRequest,proto3,oneof"`
+}
+
+type Message_LeaseAnswer struct {
+	LeaseAnswer *LeaseAnswer `protobuf:"bytes,31,opt,name=lease_answer,json=leaseAnswer,proto3,oneof"`
+}
+
 func (*Message_Ping) isMessage_Kind() {}
 
 func (*Message_Pong) isMessage_Kind() {}
@@ -665,6 +694,10 @@ func (*Message_AssignmentQuery) isMessage_Kind() {}
 func (*Message_JumpVoteRequest) isMessage_Kind() {}
 
 func (*Message_JumpVote) isMessage_Kind() {}
+
+func (*Message_LeaseRequest) isMessage_Kind() {}
+
+func (*Message_LeaseAnswer) isMessage_Kind() {}
 
 type Ping struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1981,11 +2014,134 @@ func (x *Fetched) GetExpiredThrough() uint64 {
 	return 0
 }
 
+// LeaseRequest asks a member of the lease groups of streams for their access policies.
+type LeaseRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Monotonic time since the start of the sender.
+	SentNanos     int64    `protobuf:"varint,2,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	Streams       []string `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseRequest) Reset() {
+	*x = LeaseRequest{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRequest) ProtoMessage() {}
+
+func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *LeaseRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetStreams() []string {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+type LeaseAnswer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *LeaseRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	BootId  uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// By stream. It omits the policies that restrict nothing.
+	Policies      map[string]*accesspb.Policy `protobuf:"bytes,3,rep,name=policies,proto3" json:"policies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseAnswer) Reset() {
+	*x = LeaseAnswer{}
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseAnswer) ProtoMessage() {}
+
+func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_messages_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseAnswer.ProtoReflect.Descriptor instead.
+func (*LeaseAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_messages_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LeaseAnswer) GetRequest() *LeaseRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *LeaseAnswer) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *LeaseAnswer) GetPolicies() map[string]*accesspb.Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
 var File_internal_ingest_ingestpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\"\x85\x03\n" +
+	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\"\x85\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -2012,7 +2168,7 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"Checkpoint\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
 	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xde\a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xe5\b\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -2036,7 +2192,9 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"assignment\x12L\n" +
 	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12M\n" +
 	"\x11jump_vote_request\x18\x11 \x01(\v2\x1f.bitlark.ingest.JumpVoteRequestH\x00R\x0fjumpVoteRequest\x127\n" +
-	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12\x1d\n" +
+	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12C\n" +
+	"\rlease_request\x18\x1e \x01(\v2\x1c.bitlark.ingest.LeaseRequestH\x00R\fleaseRequest\x12@\n" +
+	"\flease_answer\x18\x1f \x01(\v2\x1b.bitlark.ingest.LeaseAnswerH\x00R\vleaseAnswer\x12\x1d\n" +
 	"\n" +
 	"disk_fault\x182 \x01(\tR\tdiskFaultB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb7\x01\n" +
@@ -2144,7 +2302,19 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12)\n" +
 	"\x10connection_index\x18\x06 \x01(\rR\x0fconnectionIndex\x12'\n" +
-	"\x0fexpired_through\x18\a \x01(\x04R\x0eexpiredThrough*o\n" +
+	"\x0fexpired_through\x18\a \x01(\x04R\x0eexpiredThrough\"`\n" +
+	"\fLeaseRequest\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x02 \x01(\x03R\tsentNanos\x12\x18\n" +
+	"\astreams\x18\x03 \x03(\tR\astreams\"\xfa\x01\n" +
+	"\vLeaseAnswer\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.bitlark.ingest.LeaseRequestR\arequest\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12E\n" +
+	"\bpolicies\x18\x03 \x03(\v2).bitlark.ingest.LeaseAnswer.PoliciesEntryR\bpolicies\x1aS\n" +
+	"\rPoliciesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.bitlark.access.PolicyR\x05value:\x028\x01*o\n" +
 	"\n" +
 	"EpochState\x12\x17\n" +
 	"\x13EPOCH_STATE_UNKNOWN\x10\x00\x12\x14\n" +
@@ -2165,7 +2335,7 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(EpochState)(0),         // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),         // 1: bitlark.ingest.Segment
@@ -2191,6 +2361,10 @@ var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
 	(*AssignmentQuery)(nil), // 21: bitlark.ingest.AssignmentQuery
 	(*Fetch)(nil),           // 22: bitlark.ingest.Fetch
 	(*Fetched)(nil),         // 23: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),    // 24: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),     // 25: bitlark.ingest.LeaseAnswer
+	nil,                     // 26: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*accesspb.Policy)(nil), // 27: bitlark.access.Policy
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
@@ -2211,21 +2385,26 @@ var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
 	21, // 15: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
 	9,  // 16: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
 	10, // 17: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
-	6,  // 18: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	6,  // 19: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
-	11, // 20: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	8,  // 21: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
-	0,  // 22: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 23: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 24: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 25: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 26: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 27: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 18: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
+	25, // 19: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
+	6,  // 20: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	6,  // 21: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	11, // 22: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	8,  // 23: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 24: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 25: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 26: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 27: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 28: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 29: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	24, // 30: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	26, // 31: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	27, // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }
@@ -2250,6 +2429,8 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 		(*Message_AssignmentQuery)(nil),
 		(*Message_JumpVoteRequest)(nil),
 		(*Message_JumpVote)(nil),
+		(*Message_LeaseRequest)(nil),
+		(*Message_LeaseAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2257,7 +2438,7 @@ func file_internal_ingest_ingestpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_messages_proto_rawDesc), len(file_internal_ingest_ingestpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

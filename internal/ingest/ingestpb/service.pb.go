@@ -7,6 +7,7 @@
 package ingestpb
 
 import (
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -698,12 +699,14 @@ func (x *ReadRequest) GetLowPriority() bool {
 }
 
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Status        ReadStatus             `protobuf:"varint,2,opt,name=status,proto3,enum=bitlark.ingest.ReadStatus" json:"status,omitempty"`
-	Segment       *Segment               `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
-	AgeNanos      int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	Body          []byte                 `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Route    *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Status   ReadStatus             `protobuf:"varint,2,opt,name=status,proto3,enum=bitlark.ingest.ReadStatus" json:"status,omitempty"`
+	Segment  *Segment               `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	AgeNanos int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	Body     []byte                 `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// The server's, unless it has expired.
+	Lease         *Lease `protobuf:"bytes,30,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +776,65 @@ func (x *ReadResponse) GetBody() []byte {
 	return nil
 }
 
+func (x *ReadResponse) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+type Lease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgeNanos      int64                  `protobuf:"varint,1,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	Policy        *accesspb.Policy       `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Lease) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *Lease) GetPolicy() *accesspb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 // RetainRequest asks a server to store a saved segment from before a restore, which the stream's record lacks.
 type RetainRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -786,7 +848,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +860,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +873,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetainRequest) GetStream() string {
@@ -847,7 +909,7 @@ type RetainResponse struct {
 
 func (x *RetainResponse) Reset() {
 	*x = RetainResponse{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *RetainResponse) String() string {
 func (*RetainResponse) ProtoMessage() {}
 
 func (x *RetainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +934,7 @@ func (x *RetainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainResponse.ProtoReflect.Descriptor instead.
 func (*RetainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetainResponse) GetIsAccepting() bool {
@@ -893,7 +955,7 @@ var File_internal_ingest_ingestpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\n" +
-	"&internal/ingest/ingestpb/service.proto\x12\x0ebitlark.ingest\x1a'internal/ingest/ingestpb/messages.proto\"r\n" +
+	"&internal/ingest/ingestpb/service.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a'internal/ingest/ingestpb/messages.proto\"r\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -958,13 +1020,17 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
-	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\"\xd3\x01\n" +
+	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\"\x80\x02\n" +
 	"\fReadResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.bitlark.ingest.ReadStatusR\x06status\x121\n" +
 	"\asegment\x18\x03 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\"n\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12+\n" +
+	"\x05lease\x18\x1e \x01(\v2\x15.bitlark.ingest.LeaseR\x05lease\"T\n" +
+	"\x05Lease\x12\x1b\n" +
+	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12.\n" +
+	"\x06policy\x18\x02 \x01(\v2\x16.bitlark.access.PolicyR\x06policy\"n\n" +
 	"\rRetainRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x12\n" +
@@ -997,7 +1063,7 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
@@ -1008,36 +1074,40 @@ var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(*DescribeResponse)(nil), // 6: bitlark.ingest.DescribeResponse
 	(*ReadRequest)(nil),      // 7: bitlark.ingest.ReadRequest
 	(*ReadResponse)(nil),     // 8: bitlark.ingest.ReadResponse
-	(*RetainRequest)(nil),    // 9: bitlark.ingest.RetainRequest
-	(*RetainResponse)(nil),   // 10: bitlark.ingest.RetainResponse
-	nil,                      // 11: bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	nil,                      // 12: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	(*Segment)(nil),          // 13: bitlark.ingest.Segment
+	(*Lease)(nil),            // 9: bitlark.ingest.Lease
+	(*RetainRequest)(nil),    // 10: bitlark.ingest.RetainRequest
+	(*RetainResponse)(nil),   // 11: bitlark.ingest.RetainResponse
+	nil,                      // 12: bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	nil,                      // 13: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	(*Segment)(nil),          // 14: bitlark.ingest.Segment
+	(*accesspb.Policy)(nil),  // 15: bitlark.access.Policy
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	1,  // 0: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
 	3,  // 1: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 2: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	13, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	11, // 4: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	12, // 5: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	14, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	12, // 4: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	13, // 5: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
 	1,  // 6: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
 	0,  // 7: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	13, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	13, // 9: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 10: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 11: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 12: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	9,  // 13: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	4,  // 14: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 15: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 16: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	10, // 17: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	9,  // 9: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
+	15, // 10: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
+	14, // 11: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 12: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	5,  // 13: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	7,  // 14: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	10, // 15: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	4,  // 16: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	6,  // 17: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	8,  // 18: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	11, // 19: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -1052,7 +1122,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,7 @@ func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
 	return metadata.StreamRecord{
 		Stream: record.Stream, Retired: true, Epoch: record.Epoch + 1, EndedBroadcasts: record.EndedBroadcasts,
 		Ceiling: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,
+		TakedownEpoch: record.Epoch + 1, TakenDownThrough: lastNumber,
 	}
 }
 
@@ -26,6 +27,28 @@ func (n *Node) RefreshRecord(now time.Time, name string) {
 		s.requestRead()
 	}
 	n.endEvent(s)
+}
+
+// SealEpoch stops this server's saves in epoch, which a takedown has closed. It needs no metadata store.
+func (n *Node) SealEpoch(now time.Time, name string, epoch uint64) {
+	n.beginEvent(now)
+	s := n.findHeldStream(name, epoch)
+	if s != nil {
+		s.sealEpoch(ReasonFailover)
+	}
+	n.endEvent(s)
+}
+
+// IsEpochSealed reports whether this process will save no further segment in epoch.
+func (n *Node) IsEpochSealed(name string, epoch uint64) bool {
+	s := n.streamsByName[name]
+	return s != nil && (s.record.Epoch > epoch || s.record.Epoch == epoch && !s.isOpen())
+}
+
+// VoteForJump is a JumpVoteRequest of a directory node. It reports whether this process has voted.
+func (n *Node) VoteForJump(now time.Time, name string, epoch uint64) bool {
+	n.beginEvent(now)
+	return n.voteForJump(name, epoch)
 }
 
 // DeleteRetained deletes the segments of earlier generations up to lastNumber, which no record would remove.

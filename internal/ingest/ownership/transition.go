@@ -262,6 +262,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next.ExpiredThrough = min(next.ExpiredThrough, next.FirstNumber-1)
 	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
 	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
+	next.FormerLeaseGroups = listFormerLeaseGroups(previous, next)
 	return next
 }
 
@@ -271,7 +272,7 @@ func (s *stream) buildRetiredRecord() metadata.StreamRecord {
 	endBroadcast(&retired)
 	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
 	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
-	retired.ColocatedVoters = nil
+	retired.ColocatedVoters, retired.FormerLeaseGroups = nil, nil
 	return retired
 }
 

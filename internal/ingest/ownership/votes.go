@@ -95,12 +95,17 @@ func (s *stream) requestJumpVotes() {
 	}
 }
 
-// handleJumpVoteRequest assumes that an earlier process of this server has voted for the pair until this one started.
-func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request *ingestpb.JumpVoteRequest) {
+// voteForJump ends the votes for the pair of epoch, and reports whether the last one has expired. It assumes that an
+// earlier process of this server has voted for the pair until this one started.
+func (n *Node) voteForJump(stream string, epoch uint64) bool {
 	cast := n.ballots[stream]
-	cast.closedEpoch = max(cast.closedEpoch, request.Epoch)
+	cast.closedEpoch = max(cast.closedEpoch, epoch)
 	n.ballots[stream] = cast
-	if n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay {
+	return n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay
+}
+
+func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request *ingestpb.JumpVoteRequest) {
+	if n.voteForJump(stream, request.Epoch) {
 		vote := &ingestpb.JumpVote{Revision: request.Revision, BootId: uint64(n.self.BootID)}
 		n.sendMessage(from, &ingestpb.Message{Stream: stream, Kind: &ingestpb.Message_JumpVote{JumpVote: vote}}, nil)
 	}

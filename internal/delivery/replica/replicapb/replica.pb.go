@@ -7,6 +7,7 @@
 package replicapb
 
 import (
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -537,7 +538,9 @@ type Status struct {
 	// Absent if unchanged.
 	Route *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// The stream's latest one, if the sender knows any.
-	Takedown      *Takedown `protobuf:"bytes,3,opt,name=takedown,proto3" json:"takedown,omitempty"`
+	Takedown *Takedown `protobuf:"bytes,3,opt,name=takedown,proto3" json:"takedown,omitempty"`
+	// The sender's, unless it has expired.
+	Lease         *Lease `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +596,66 @@ func (x *Status) GetTakedown() *Takedown {
 	return nil
 }
 
+func (x *Status) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+type Lease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A lower bound on the receiver's clock.
+	IssuedAt      int64            `protobuf:"zigzag64,1,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	Policy        *accesspb.Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lease) GetIssuedAt() int64 {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return 0
+}
+
+func (x *Lease) GetPolicy() *accesspb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 type Takedown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -603,7 +666,7 @@ type Takedown struct {
 
 func (x *Takedown) Reset() {
 	*x = Takedown{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +678,7 @@ func (x *Takedown) String() string {
 func (*Takedown) ProtoMessage() {}
 
 func (x *Takedown) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +691,7 @@ func (x *Takedown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takedown.ProtoReflect.Descriptor instead.
 func (*Takedown) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Takedown) GetEpoch() uint64 {
@@ -657,7 +720,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +732,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +745,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proof) GetNewestNumber() uint64 {
@@ -721,7 +784,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +796,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +809,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -813,7 +876,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +888,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_delivery_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +901,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetStream() string {
@@ -915,7 +978,7 @@ var File_internal_delivery_replica_replicapb_replica_proto protoreflect.FileDesc
 
 const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\"\xf1\x01\n" +
+	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\x1a%internal/access/accesspb/policy.proto\"\xf1\x01\n" +
 	"\x05Batch\x12&\n" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
@@ -949,11 +1012,15 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Relay\x12,\n" +
 	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
-	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"\x9b\x01\n" +
+	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"\xc9\x01\n" +
 	"\x06Status\x12,\n" +
 	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
 	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x125\n" +
-	"\btakedown\x18\x03 \x01(\v2\x19.bitlark.replica.TakedownR\btakedown\"A\n" +
+	"\btakedown\x18\x03 \x01(\v2\x19.bitlark.replica.TakedownR\btakedown\x12,\n" +
+	"\x05lease\x18\x04 \x01(\v2\x16.bitlark.replica.LeaseR\x05lease\"T\n" +
+	"\x05Lease\x12\x1b\n" +
+	"\tissued_at\x18\x01 \x01(\x12R\bissuedAt\x12.\n" +
+	"\x06policy\x18\x02 \x01(\v2\x16.bitlark.access.PolicyR\x06policy\"A\n" +
 	"\bTakedown\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -995,18 +1062,20 @@ func file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP() []byte
 	return file_internal_delivery_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
-	(*Batch)(nil),        // 0: bitlark.replica.Batch
-	(*Control)(nil),      // 1: bitlark.replica.Control
-	(*NewestQuery)(nil),  // 2: bitlark.replica.NewestQuery
-	(*NewestAnswer)(nil), // 3: bitlark.replica.NewestAnswer
-	(*Relay)(nil),        // 4: bitlark.replica.Relay
-	(*Status)(nil),       // 5: bitlark.replica.Status
-	(*Takedown)(nil),     // 6: bitlark.replica.Takedown
-	(*Proof)(nil),        // 7: bitlark.replica.Proof
-	(*Route)(nil),        // 8: bitlark.replica.Route
-	(*Segment)(nil),      // 9: bitlark.replica.Segment
+	(*Batch)(nil),           // 0: bitlark.replica.Batch
+	(*Control)(nil),         // 1: bitlark.replica.Control
+	(*NewestQuery)(nil),     // 2: bitlark.replica.NewestQuery
+	(*NewestAnswer)(nil),    // 3: bitlark.replica.NewestAnswer
+	(*Relay)(nil),           // 4: bitlark.replica.Relay
+	(*Status)(nil),          // 5: bitlark.replica.Status
+	(*Lease)(nil),           // 6: bitlark.replica.Lease
+	(*Takedown)(nil),        // 7: bitlark.replica.Takedown
+	(*Proof)(nil),           // 8: bitlark.replica.Proof
+	(*Route)(nil),           // 9: bitlark.replica.Route
+	(*Segment)(nil),         // 10: bitlark.replica.Segment
+	(*accesspb.Policy)(nil), // 11: bitlark.access.Policy
 }
 var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
@@ -1015,15 +1084,17 @@ var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 3: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
 	3,  // 4: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
 	4,  // 5: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
-	8,  // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
-	7,  // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
-	8,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
-	6,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
+	8,  // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
+	9,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
+	7,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
+	6,  // 10: bitlark.replica.Status.lease:type_name -> bitlark.replica.Lease
+	11, // 11: bitlark.replica.Lease.policy:type_name -> bitlark.access.Policy
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_replica_replicapb_replica_proto_init() }
@@ -1050,7 +1121,7 @@ func file_internal_delivery_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_delivery_replica_replicapb_replica_proto_rawDesc), len(file_internal_delivery_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
