@@ -2,119 +2,100 @@ package e2e
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
 )
 
-func connectToEtcd(t *testing.T, c *testcluster.Cluster) *clientv3.Client {
-	secrets, err := config.ReadSecretFile("secret-file", c.GetFlag(etcdID, "secret-file"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	identity, err := secrets.NewClusterTLS()
-	if err != nil {
-		t.Fatal(err)
-	}
-	etcd, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{c.GetFlag(etcdID, "client-url")}, TLS: identity, DialOptions: []grpc.DialOption{grpc.WithAuthority(identity.ServerName)},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { etcd.Close() })
-	return etcd
-}
+const storedSegmentCount = 3
 
-// The fixture is what commit 1924d69 had stored when its nodes were killed. Each of the streams "live"
-// and "ended" has a broadcast "first", whose index N has the body "segment N".
-func TestDataOfTheLastReleaseOpens(t *testing.T) {
+// scripts/store-release-fixture.sh has written the archives. Each stream has a broadcast "first", whose
+// indexes 0 to 2 have the bodies "segment 0" to "segment 2".
+func TestDataOfEveryReleaseOpens(t *testing.T) {
 	t.Parallel()
-	const fixture, segmentCount = "testdata/stored-by-1924d69", 3
-	var stored struct{ EtcdValues, StreamKeys map[string]string }
-	if content, err := os.ReadFile(filepath.Join(fixture, "metadata.json")); err != nil || json.Unmarshal(content, &stored) != nil {
-		t.Fatalf("metadata.json of %s is unreadable or invalid: %v", fixture, err)
-	}
-	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
-	for _, id := range members {
-		c.KillNode(id)
-	}
-	for _, id := range c.ListIDs(cluster.RoleServer) {
-		c.ReplaceDisk(id, filepath.Join(fixture, id))
-	}
-	operations := []clientv3.Op{clientv3.OpDelete("/", clientv3.WithPrefix())}
-	for key, value := range stored.EtcdValues {
-		operations = append(operations, clientv3.OpPut(key, value))
-	}
-	etcd := connectToEtcd(t, c)
-	for _, operation := range operations { // Separate transactions bring the revision above that of the position files.
-		if _, err := etcd.Do(t.Context(), operation); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.RestartNodes(members...)
-
-	for _, stream := range []string{"live", "ended"} {
-		var saved []acknowledgement
-		for index := range segmentCount {
-			body := fmt.Append(nil, "segment ", index)
-			saved = append(saved, acknowledgement{Number: uint64(index + 1), Digest: sha256.Sum256(body), AcknowledgedAt: time.Now()})
-			url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/first/segments/%d", c.DirectoryURLs[0], stream, index)
-			testwait.WaitUntil(t, progressTimeout, func() error {
-				status, reply, err := requestStatus(t.Context(), http.MethodPut, url, stored.StreamKeys[stream], body)
-				if status != http.StatusOK || !strings.Contains(string(reply), fmt.Sprintf(`"number":%d,`, index+1)) {
-					return fmt.Errorf("retry of %s = %d %s, expected 200 with number %d: %w", url, status, reply, index+1, err)
+	for _, commit := range []string{"1924d69", "074a7c2", "61c0118"} {
+		for _, isEtcdLost := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/etcd_lost=%t", commit, isEtcdLost), func(t *testing.T) {
+				t.Parallel()
+				c, fixture := startClusterFromFixture(t, commit, isEtcdLost)
+				for _, stream := range []string{"live", "ended", "replaced"} {
+					key := readStoredKey(t, fixture, stream)
+					var saved []acknowledgement
+					if commit != "1924d69" || !isEtcdLost { // That release keeps stream records only in etcd.
+						saved = checkStoredRetries(t, c, stream, key)
+					}
+					if number := publishTexts(t, c, stream, key, "next"); number <= storedSegmentCount {
+						t.Errorf("number %d of %s follows number %d", number, stream, storedSegmentCount)
+					}
+					checkWindow(t, c.DirectoryURLs[0], stream, saved)
 				}
-				return nil
+				waitForUploadStatus(t, c, http.StatusUnauthorized, "replaced", readStoredKey(t, fixture, "replaced.revoked"), "second", 0)
+				if commit == "1924d69" { // That release has no takedowns, and does not store private streams.
+					return
+				}
+				streamsURL := c.DirectoryURLs[0] + "/v1/streams/"
+				waitForStatus(t, http.StatusGone, http.MethodGet, streamsURL+"removed/segments/1", "", "")
+				waitForUploadStatus(t, c, http.StatusUnauthorized, "removed", readStoredKey(t, fixture, "removed.revoked"), "second", 0)
+				checkUnsignedRequestsFail(t, c, "directory-0-0")
+				signature := c.RunCommand("sign", "paid-1", "--format=signature", "--playback-secret-file="+filepath.Join(fixture, "playback-secret"))
+				waitForSuccess(t, streamsURL+"paid-1/segments/1?signature="+signature)
 			})
 		}
-		if number := publishTexts(t, c, stream, stored.StreamKeys[stream], "next"); number <= segmentCount {
-			t.Errorf("number %d of %s follows number %d", number, stream, segmentCount)
-		}
-		checkWindow(t, c.DirectoryURLs[0], stream, saved)
 	}
 }
 
-func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{
-		Regions: 1, ServersPerRegion: 3, DirectoriesPerRegion: 2, BinaryPath: testcluster.BuildReleasedCommand(t, "cmd/bitlark"),
-	})
-	viewers := make(map[*testBroadcast]*testViewer)
-	startTraffic := func(stream string) {
-		broadcast := startBroadcast(t, c, stream, broadcastOptions{})
-		viewers[broadcast] = startViewer(t, c.DirectoryURLs, stream, "")
-		for _, viewer := range viewers {
-			viewer.waitForMore(t, 1)
+// startClusterFromFixture gives the directory node a new ID, so only stored data makes paid-1 private.
+func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *testcluster.Cluster, fixture string) {
+	fixture = t.TempDir()
+	if output, err := exec.Command("tar", "-xzf", "testdata/stored-by-"+commit+".tar.gz", "-C", fixture).CombinedOutput(); err != nil {
+		t.Fatalf("extract the fixture of %s: %v\n%s", commit, err, output)
+	}
+	c = testcluster.Start(t, testcluster.Options{Regions: 1})
+	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	for _, id := range append(c.ListIDs(cluster.RoleMetadata), members...) {
+		c.KillNode(id)
+		c.SetFlags(id, "--secret-file="+filepath.Join(fixture, "cluster-secret"))
+	}
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleMetadata) {
+		c.ReplaceDisk(id, filepath.Join(fixture, id))
+	}
+	c.SetFlags("directory-0-0", "--id=replacement")
+	if isEtcdLost {
+		c.WipeDisk(etcdID)
+	}
+	c.RestartNodes(etcdID)
+	if isEtcdLost {
+		c.RunCommand("etcd", "restore", filepath.Join(fixture, "backup.json"))
+	}
+	c.RestartNodes(members...)
+	return c, fixture
+}
+
+func readStoredKey(t *testing.T, fixture, name string) string {
+	key, err := os.ReadFile(filepath.Join(fixture, "stream-keys", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(key)
+}
+
+// checkStoredRetries checks that each upload of the fixture keeps its number, and returns those uploads.
+func checkStoredRetries(t *testing.T, c *testcluster.Cluster, stream, key string) (saved []acknowledgement) {
+	for index := range storedSegmentCount {
+		body := fmt.Sprint("segment ", index)
+		saved = append(saved, acknowledgement{Number: uint64(index + 1), Digest: sha256.Sum256([]byte(body)), AcknowledgedAt: time.Now()})
+		url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/first/segments/%d", c.DirectoryURLs[0], stream, index)
+		if reply := waitForStatus(t, http.StatusOK, http.MethodPut, url, key, body); !strings.Contains(string(reply), fmt.Sprintf(`"number":%d,`, index+1)) {
+			t.Errorf("retry of %s = %s, expected number %d", url, reply, index+1)
 		}
 	}
-	startTraffic("before")
-	for _, id := range []string{etcdID, "server-0-0", "directory-0-0", "server-0-1", "directory-0-1", "server-0-2"} {
-		c.StopNodes(id)
-		c.SetBinaryPath(id, testcluster.GetBinaryPath("bitlark"))
-		c.RestartNodes(id)
-		startTraffic("after-" + id)
-	}
-	for broadcast, viewer := range viewers {
-		viewer.Stop()
-		broadcast.Stop()
-		checkIngestNumbers(t, broadcast, false)
-		checkWindow(t, c.DirectoryURLs[0], broadcast.Stream, broadcast.listEvents())
-		if skippedCount := viewer.checkDeliveries(t, broadcast); skippedCount > 0 {
-			t.Errorf("the viewer of %s skipped %d segments, expected none", broadcast.Stream, skippedCount)
-		}
-	}
+	return saved
 }

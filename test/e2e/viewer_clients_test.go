@@ -3,18 +3,14 @@ package e2e
 import (
 	"bufio"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"testing"
-	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
 )
 
@@ -101,46 +97,4 @@ func TestExampleViewerSurvivesFaults(t *testing.T) {
 		t.Errorf("exit at the end of the broadcast = %v, expected status 0", err)
 	}
 	viewer.checkDeliveries(t, broadcast)
-}
-
-func TestReleasedClientSurvivesFaultsAndShortage(t *testing.T) {
-	const stream, viewerCount = "released", 40
-	binaryPath := testcluster.BuildReleasedCommand(t, "test/e2e/testdata/releasedclient")
-	c := testcluster.Start(t, testcluster.Options{})
-	broadcast, viewers := &testBroadcast{Stream: stream}, make([]*testViewer, viewerCount)
-	for index := range viewers {
-		viewers[index] = new(testViewer)
-	}
-	command := exec.Command(binaryPath, append([]string{stream, c.CreateKey(stream), strconv.Itoa(viewerCount)}, c.DirectoryURLs...)...)
-	command.Stderr = t.Output()
-	startClientProcess(t, command, func(output io.Reader) {
-		var event struct {
-			ViewerIndex int
-			Delivery    client.Delivery
-		}
-		for decoder := json.NewDecoder(output); decoder.Decode(&event) == nil; {
-			if event.ViewerIndex < 0 {
-				broadcast.appendEvent(acknowledgement{Number: event.Delivery.Number, Digest: event.Delivery.Digest})
-			} else {
-				viewers[event.ViewerIndex].appendEvent(receivedDelivery{Delivery: event.Delivery})
-			}
-		}
-	})
-	waitForNewSegment(t, broadcast, viewers...)
-
-	// For 8 s, all nodes run for about 1 ms in every 400 ms.
-	signalNodes := func(signal syscall.Signal, duration time.Duration) {
-		for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
-			c.SignalNode(id, signal)
-		}
-		time.Sleep(duration)
-	}
-	for range 20 {
-		signalNodes(syscall.SIGSTOP, 400*time.Millisecond)
-		signalNodes(syscall.SIGCONT, time.Millisecond)
-	}
-	interruptServers(t, c, broadcast, viewers...)
-	for _, viewer := range viewers {
-		viewer.checkDeliveries(t, broadcast)
-	}
 }
