@@ -14,7 +14,8 @@ import (
 	"bitlark.example/bitlark/internal/credentials"
 )
 
-const handshakeVersion = 1
+// protocolVersion covers all messages between nodes. The encoding of the handshake is the same in every version.
+const protocolVersion = 2
 
 // handshake is the first message of a connection. It has no reply, so it costs no round trip.
 // Its encoding is a version byte, a 16-bit length, the fields joined by NUL, and their MAC.
@@ -26,7 +27,7 @@ type handshake struct {
 
 func encodeHandshake(message handshake, key []byte) []byte {
 	fields := []byte(string(message.from) + "\x00" + string(message.to) + "\x00" + message.protocol)
-	prefix := binary.BigEndian.AppendUint16([]byte{handshakeVersion}, uint16(len(fields)))
+	prefix := binary.BigEndian.AppendUint16([]byte{protocolVersion}, uint16(len(fields)))
 	return slices.Concat(prefix, fields, credentials.ComputeMAC(key, fields))
 }
 
@@ -35,9 +36,6 @@ func readHandshake(reader io.Reader, self cluster.NodeID, keys [][]byte) (handsh
 	var prefix [3]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return handshake{}, fmt.Errorf("read handshake: %w", err)
-	}
-	if prefix[0] != handshakeVersion {
-		return handshake{}, fmt.Errorf("handshake version is %d, expected %d", prefix[0], handshakeVersion)
 	}
 	length := int(binary.BigEndian.Uint16(prefix[1:]))
 	body := make([]byte, length+sha256.Size)
@@ -50,6 +48,10 @@ func readHandshake(reader io.Reader, self cluster.NodeID, keys [][]byte) (handsh
 		return handshake{}, errors.New("handshake is not signed with a cluster secret")
 	}
 	message := handshake{from: cluster.NodeID(fields[0]), to: cluster.NodeID(fields[1]), protocol: fields[2]}
+	if prefix[0] != protocolVersion {
+		return handshake{}, fmt.Errorf("node %q has protocol version %d, expected %d; run one release on all servers and directory nodes",
+			message.from, prefix[0], protocolVersion)
+	}
 	if message.to != self {
 		return handshake{}, fmt.Errorf("handshake is addressed to node %q, expected %q", message.to, self)
 	}
