@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -40,6 +41,9 @@ type commands struct {
 // terminationSignal is closed on SIGTERM. A command's Run may take it as a second parameter.
 type terminationSignal <-chan struct{}
 
+// nodeCommands are the commands that run one node.
+var nodeCommands = []string{"server", "directory", "metadata", "ingress"}
+
 func main() {
 	parsed := kong.Parse(&commands{},
 		kong.Name("bitlark"),
@@ -51,7 +55,13 @@ func main() {
 	)
 	ctx, stopInterrupts := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stopInterrupts()
-	terminated, stopTerminations := signal.NotifyContext(ctx, syscall.SIGTERM)
+	terminationSignals := []os.Signal{syscall.SIGTERM}
+	if slices.Contains(nodeCommands, parsed.Command()) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // A node reloads at SIGHUP, and must survive one while it starts.
+	} else if !signal.Ignored(syscall.SIGHUP) {
+		terminationSignals = append(terminationSignals, syscall.SIGHUP) // The terminal has closed, and nohup is not in use.
+	}
+	terminated, stopTerminations := signal.NotifyContext(ctx, terminationSignals...)
 	defer stopTerminations()
 	if command := parsed.Command(); command != "server" && command != "directory" {
 		ctx = terminated // Only those two have work to hand over.

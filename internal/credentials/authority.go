@@ -5,12 +5,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
 )
 
 // ReadAuthorities returns the certificates of the PEM file at path.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
+	content, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,12 @@
 package credentials
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +20,7 @@ type ReloadingCertificate struct {
 	certificatePath string
 	keyPath         string
 	verifier        Verifier
+	reloadMutex     sync.Mutex // Keeps an earlier read of the files from replacing a later one.
 	current         atomic.Pointer[checkedCertificate]
 	reloadError     atomic.Pointer[error]
 }
@@ -50,21 +53,39 @@ func (c *ReloadingCertificate) GetReloadError() error { return *c.reloadError.Lo
 // use, and an unusable certificate never replaces a usable one.
 func (c *ReloadingCertificate) ReloadFiles(ctx context.Context, logger *slog.Logger) {
 	for timing.SleepFor(ctx, reloadInterval) {
-		err := c.readFiles()
-		if c.reloadError.Store(&err); err != nil {
-			logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
-		}
+		c.ReloadOnce(logger)
+	}
+}
+
+// ReloadOnce is one step of ReloadFiles.
+func (c *ReloadingCertificate) ReloadOnce(logger *slog.Logger) {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	err := c.readFiles()
+	if c.reloadError.Store(&err); err != nil {
+		logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
 	}
 }
 
 func (c *ReloadingCertificate) readFiles() error {
-	certificate, err := tls.LoadX509KeyPair(c.certificatePath, c.keyPath)
+	chain, chainError := readPEMFile(c.certificatePath)
+	key, keyError := readPEMFile(c.keyPath)
+	if err := cmp.Or(chainError, keyError); err != nil {
+		return fmt.Errorf("load certificate: %w", err)
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return fmt.Errorf("load certificate %q with key %q: %w", c.certificatePath, c.keyPath, err)
 	}
 	loaded := newCheckedCertificate(&certificate, c.verifier)
-	if err := loaded.checkUsability(time.Now()); err != nil && c.current.Load() != nil && c.CheckUsability() == nil {
+	replacesUsable := c.current.Load() != nil && c.CheckUsability() == nil
+	if err := loaded.checkUsability(time.Now()); err != nil && replacesUsable {
 		return fmt.Errorf("load certificate %q: %w", c.certificatePath, err)
+	}
+	// A leaf alone may come from a root, unless its predecessor has needed an intermediate.
+	needsIssuer := len(certificate.Certificate) > 1 || (replacesUsable && c.current.Load().hasIntermediate())
+	if needsIssuer && c.verifier.Authorities == nil && loaded.issuer == nil && !isSelfIssued(certificate.Leaf) {
+		return fmt.Errorf("load certificate %q: the chain lacks the issuer %q", c.certificatePath, certificate.Leaf.Issuer)
 	}
 	c.current.Store(loaded)
 	return nil

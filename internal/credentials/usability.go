@@ -14,6 +14,8 @@ import (
 type checkedCertificate struct {
 	*tls.Certificate
 	notBefore, notAfter time.Time
+	// issuer is the certificate of the chain that has signed the leaf, or nil.
+	issuer *x509.Certificate
 	// defect makes clients reject it at any time.
 	defect error
 }
@@ -43,6 +45,7 @@ func newCheckedCertificate(certificate *tls.Certificate, verifier Verifier) *che
 		if issuer, err := x509.ParseCertificate(encoded); err != nil {
 			checked.defect = fmt.Errorf("certificate %d of the chain: %w", index+2, err)
 		} else if options.Intermediates.AddCert(issuer); leaf.CheckSignatureFrom(issuer) == nil {
+			checked.issuer = issuer
 			issuerNotAfter = timing.GetLater(issuerNotAfter, issuer.NotAfter)
 			checked.notAfter = timing.GetEarlier(leaf.NotAfter, issuerNotAfter)
 		}
@@ -53,6 +56,14 @@ func newCheckedCertificate(certificate *tls.Certificate, verifier Verifier) *che
 		}
 	}
 	return checked
+}
+
+func (c *checkedCertificate) hasIntermediate() bool {
+	return c.issuer != nil && !isSelfIssued(c.issuer)
+}
+
+func isSelfIssued(certificate *x509.Certificate) bool {
+	return slices.Equal(certificate.RawIssuer, certificate.RawSubject)
 }
 
 func (c *checkedCertificate) checkUsability(now time.Time) error {

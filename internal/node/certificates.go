@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,14 +24,27 @@ const (
 	certificateCheckInterval = 250 * time.Millisecond
 )
 
-// reloadCertificates follows the files of the operator's certificates until ctx ends.
+// reloadCertificates follows the files of the operator's certificates until ctx ends. SIGHUP rereads them at once.
 func (k *keyring) reloadCertificates(ctx context.Context, logger *slog.Logger) error {
 	var group sync.WaitGroup
 	for _, certificate := range k.certificates {
 		group.Go(func() { certificate.ReloadFiles(ctx, logger) })
 	}
-	group.Wait()
-	return nil
+	defer group.Wait()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-hangups:
+		}
+		for _, certificate := range k.certificates {
+			certificate.ReloadOnce(logger)
+		}
+		logger.Info("SIGHUP: certificate files reread; other settings need a restart", "certificate_count", len(k.certificates))
+	}
 }
 
 // checkCertificate returns why clients reject the certificate of the setting key, or nil.
