@@ -9,12 +9,16 @@ import (
 	"os"
 )
 
-// ErrDamaged indicates that a file is no complete result of WriteValue.
+// ErrDamaged indicates that a file differs from what was written to it.
 var ErrDamaged = errors.New("the file is damaged")
 
 // appendChecksum adds a line to content, which has no line break.
 func appendChecksum(content []byte) []byte {
-	return fmt.Appendf(content, "\ncrc32c %08x\n", crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)))
+	return fmt.Appendf(content, "\ncrc32c %s\n", formatChecksum(content))
+}
+
+func formatChecksum(content []byte) string {
+	return fmt.Sprintf("%08x", crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)))
 }
 
 // ReadValue returns the value that WriteValue has stored at path, or the zero Value with an error.

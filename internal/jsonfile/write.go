@@ -1,4 +1,4 @@
-// Package jsonfile stores small state files.
+// Package jsonfile stores state files with checksums: a small value that each write replaces, or a Log of changes.
 package jsonfile
 
 import (
@@ -16,7 +16,11 @@ func WriteValue(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := ioutil.WriteAndSyncFile(path+".tmp", appendChecksum(content), 0o600); err != nil {
+	return replaceFile(path, appendChecksum(content))
+}
+
+func replaceFile(path string, content []byte) error {
+	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
 		return err
 	}
 	if err := os.Rename(path+".tmp", path); err != nil {
