@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -156,7 +155,6 @@ const fullLinkBps = 50 * 8 * segmentSize
 
 func TestWindowFetchesGetWhatARepairDoesNotNeed(t *testing.T) {
 	for name, lowerRate := range map[string]func(*testServer){
-		"segments expire before the deadline": func(server *testServer) { server.expiringRepairBps.Store(fullLinkBps * 15 / 100) },
 		"copies send less than they have declared": func(server *testServer) {
 			server.copyBps.Store(fullLinkBps / 2)
 			server.requiredRepairBps.Store(fullLinkBps * 6 / 10)
@@ -176,17 +174,4 @@ func TestWindowFetchesGetWhatARepairDoesNotNeed(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRepairThatNeedsTheWholeLinkLetsNoFetchExpire(t *testing.T) {
-	runScenario(t, func(t *testing.T, f *fixture) {
-		f.servers["a"].repairBps.Store(fullLinkBps)
-		f.servers["a"].requiredRepairBps.Store(fullLinkBps)
-		expiredCount := f.countExpiredFetches()
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if expiredCount != 0 {
-				t.Errorf("%d fetches were refused for 15 s, expected 0", expiredCount)
-			}
-		})
-	})
 }

@@ -63,7 +63,6 @@ type testServer struct {
 	mux                *http.ServeMux
 	copyBps, repairBps atomic.Int64
 	requiredRepairBps  atomic.Int64
-	expiringRepairBps  atomic.Int64
 	// isCutOff stops segments and proofs.
 	isCutOff    atomic.Bool
 	isSaturated atomic.Bool
@@ -105,8 +104,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		server.Service = New(Options{
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load, GetRequiredRepairBps: server.requiredRepairBps.Load,
-			GetExpiringRepairBps: server.expiringRepairBps.Load,
-			IsSaturated:          server.isSaturated.Load, IsCongested: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			IsSaturated: server.isSaturated.Load, IsCongested: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

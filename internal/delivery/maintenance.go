@@ -18,7 +18,6 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	defer s.announceLostBodies(lost)
 	hasAdmissionHold, repairBps := s.options.Router.HasWaitingViewers(s.options.Self.Region), s.options.GetRepairBps()
 	repair, cpuBacklog := s.sampleRepair(), s.options.Scheduler.GetCPUBacklog()
-	retainedRepairBps := max(repair.RequiredBps-s.options.GetExpiringRepairBps(), 0)
 	isRecovering := s.options.IsRecovering != nil && s.options.IsRecovering()
 	table.mu.Lock()
 	defer table.mu.Unlock()
@@ -31,7 +30,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)
 	copyBps := s.options.GetCopyBps()
-	s.options.Scheduler.SetRequiredRates(copyBps, retainedRepairBps)
+	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()

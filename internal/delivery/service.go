@@ -54,8 +54,6 @@ type Options struct {
 	GetRepairBps func() int64
 	// GetRequiredRepairBps returns admission.RepairSample.RequiredBps.
 	GetRequiredRepairBps func() int64
-	// GetExpiringRepairBps returns the part of that rate for segments that expire first. Window fetches do not yield to it.
-	GetExpiringRepairBps func() int64
 	// IsSaturated reports whether the server lacks CPU time. It then admits only displaced viewers.
 	IsSaturated func() bool
 	// IsCongested is also true while only handshakes wait for CPU time.

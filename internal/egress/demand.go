@@ -50,3 +50,13 @@ func (s *Scheduler) PauseGrants(duration time.Duration) {
 	defer s.mu.Unlock()
 	s.queue.PauseGrants(time.Since(s.origin), duration)
 }
+
+// EstimateRepairTime returns how long the link needs for byteCount bytes of repair beside the recent saves and copies.
+// Viewers are not counted, because a late repair evicts them.
+func (s *Scheduler) EstimateRepairTime(byteCount int64) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	capacityBps := float64(s.queue.capacityBps)
+	freeBps := max(pacingShare*capacityBps-s.chargedRate.getBps(time.Since(s.origin)), minBackgroundShare*capacityBps)
+	return time.Duration(8 * float64(byteCount) / freeBps * float64(time.Second))
+}

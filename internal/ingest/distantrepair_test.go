@@ -66,20 +66,25 @@ type windowShape struct {
 func (c *testCluster) publishWindows(shapes ...windowShape) (segmentCount int) {
 	for shapeIndex, shape := range shapes {
 		for index := range shape.segmentCount {
-			for streamIndex := range shape.streamCount {
-				upload := Upload{
-					Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
-					Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
-				}
-				if _, err := c.servers[0].UploadSegment(c.t.Context(), upload); err != nil {
-					c.t.Fatal(err)
-				}
-				segmentCount++
-			}
+			c.publishRound(shapeIndex, shape, index)
+			segmentCount += shape.streamCount
 			time.Sleep(shape.duration)
 		}
 	}
 	return segmentCount
+}
+
+// publishRound saves the segment with index of each stream of shape.
+func (c *testCluster) publishRound(shapeIndex int, shape windowShape, index int) {
+	for streamIndex := range shape.streamCount {
+		upload := Upload{
+			Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
+			Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
+		}
+		if _, err := c.servers[0].UploadSegment(c.t.Context(), upload); err != nil {
+			c.t.Fatal(err)
+		}
+	}
 }
 
 // expectDistantRepair requires that a backup with an empty disk has the windows of shapes after 60 s.

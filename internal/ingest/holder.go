@@ -121,6 +121,7 @@ func (h localHolder) DescribeStream(ctx context.Context, request *ingestpb.Descr
 		if request.UnreachableEpoch != 0 {
 			node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
 		}
+		node.PinSegment(now, request.Stream, request.RefusedNumber)
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
 	})
 	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {

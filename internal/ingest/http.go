@@ -19,6 +19,8 @@ import (
 // keyCheckTimeout limits the check before the body is read. The owner always checks the key.
 const keyCheckTimeout = 500 * time.Millisecond
 
+var errFetchEvicted = errors.New("another fetch has taken the memory of the response")
+
 // RegisterRoutes adds the publish and window routes to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	bodies := requestbody.NewReader(s.options.Metadata, keyCheckTimeout, s.options.MaxSegmentBytes, s.options.UploadBudget)
@@ -137,6 +139,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 		defer context.AfterFunc(retained, func() { httpserver.AbortRequest(request.Context()) })()
 		return s.writeSegment(retained, writer, request, saved, deadline)
 	})
+	s.ReportFetch(stream, number, api.ConvertReadError(err, number))
 	if holderURL := finishSearch(); holderURL != "" && errors.Is(err, context.DeadlineExceeded) {
 		writer.Header().Set("Cache-Control", "no-store")
 		writer.Header().Set("Location", holderURL+request.URL.RequestURI())
@@ -158,6 +161,9 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
 	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
 	if !errors.Is(err, egress.ErrLinkBusy) {
+		if err != nil && ctx.Err() != nil {
+			s.ReportFetch(request.PathValue("stream"), saved.Number, errFetchEvicted)
+		}
 		return nil // Any other error means that the response has begun and the client has left or is evicted.
 	}
 	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest} {

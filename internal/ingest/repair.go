@@ -13,10 +13,10 @@ func (s *Service) GetRequiredRepairBps() (requiredBps int64) {
 	return requiredBps
 }
 
-// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before they need a second copy.
-func (s *Service) GetExpiringRepairBps() (expiringBps int64) {
-	s.useNode(func(node *ownership.Node, now time.Time) { expiringBps = node.GetExpiringRepairBps(now) })
-	return expiringBps
+// EstimateLargestRepairBytes returns the most that this server must send after the loss of one partner.
+func (s *Service) EstimateLargestRepairBytes() (byteCount int64) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { byteCount = node.EstimateLargestRepairBytes() })
+	return byteCount
 }
 
 // repairReceiver is the receiver of the repair connections.

@@ -121,6 +121,7 @@ type Service struct {
 	diskReads     *semaphore.Weighted
 	recordWrites  *semaphore.Weighted
 	windowFetches *sharedSegments
+	fetchReporter *FetchReporter
 	recordLookups *semaphore.Weighted
 
 	readFailureLog rate.Sometimes
@@ -176,6 +177,7 @@ func New(options Options) (*Service, error) {
 		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), repairReceiver{receiver{service: s}}))
 	}
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
+	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
 	ingestpb.RegisterHolderServer(s.rpcServer, holderServer{service: s})
 	s.metrics = newMetrics(options.Metrics, s.getSummary)
@@ -204,6 +206,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.loadOwnedKeys(ctx)
 		return nil
 	})
+	group.Go(func() error { return s.fetchReporter.Run(s.lifetime) })
 	go s.options.Log.ScrubEntries(ctx, s.reportRead) // Outside group, because a stalled disk must not delay the return.
 	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {
 		group.Go(func() error { return messenger.Run(ctx) })
@@ -223,6 +226,7 @@ func (s *Service) Run(ctx context.Context) error {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
 			node.HandleRestoreStart(now, s.options.Metadata.GetRestoreID())
 			node.HandleTick(now)
+			s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
 			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
 				s.options.Egress.PauseGrants(growth)
 			}

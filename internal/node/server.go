@@ -133,7 +133,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetCopyBps:           func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:         s.ingest.GetRepairBps,
 		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
-		GetExpiringRepairBps: s.ingest.GetExpiringRepairBps,
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
 		IsRecovering:         func() bool { return s.isRecovering() }, // enforceTakedowns replaces s.isRecovering.

@@ -29,6 +29,9 @@ type copyLoss struct {
 	// The fields below describe the partner at the last call of trackPartner.
 	partner        metadata.Holder
 	partnerHeardAt time.Time
+	// lostPartner is the partner if it has failed or was just replaced. needsScrub is true until TakeStreamsToScrub reports that loss.
+	lostPartner metadata.Holder
+	needsScrub  bool
 }
 
 // getSelfLacksSince returns the time from which the deadline of this holder's repair counts, or zero.
@@ -41,6 +44,11 @@ func (l *copyLoss) hasDeadline() bool { return !l.getSelfLacksSince().IsZero() }
 // trackPartner dates the loss of a copy when the partner of a holder changes.
 func (s *stream) trackPartner() {
 	loss := &s.repair.loss
+	if s.getPartner() == loss.partner && !s.hasPartnerFailed() {
+		loss.lostPartner = metadata.Holder{}
+	} else if loss.partner != loss.lostPartner {
+		loss.lostPartner, loss.needsScrub = loss.partner, true
+	}
 	if partner := s.getPartner(); partner != loss.partner {
 		if loss.partnerLacksSince.IsZero() {
 			loss.partnerLacksSince, loss.formerPartner, loss.spareAt = loss.partnerHeardAt, loss.partner, time.Time{}
@@ -54,6 +62,17 @@ func (s *stream) trackPartner() {
 	if s.hasSpareCopy() {
 		loss.partnerLacksSince = timing.GetLater(loss.partnerLacksSince, loss.spareAt)
 	}
+}
+
+// TakeStreamsToScrub returns the streams that have lost a partner since the last call. This server's copies may be the only
+// ones, and a replaced partner can supply a damaged segment only until it stops.
+func (n *Node) TakeStreamsToScrub() (names []string) {
+	for _, s := range n.streams {
+		if s.repair.loss.needsScrub {
+			names, s.repair.loss.needsScrub = append(names, s.name), false
+		}
+	}
+	return names
 }
 
 // hasSpareCopy reports whether the former partner still has the window, whatever has replaced it. While this holder

@@ -40,22 +40,3 @@ func TestHandoverRequiresNoRepairWhileTheDrainingHolderRuns(t *testing.T) {
 		sim.runFor(10 * time.Second)
 	})
 }
-
-// The source is busy, so every segment stays missing.
-func TestOnlyAFullWindowHasAnExpiringRepairRate(t *testing.T) {
-	for _, test := range []struct {
-		broadcastAge           time.Duration
-		minPercent, maxPercent int64
-	}{{time.Minute, 0, 0}, {ownership.Retention + 10*time.Second, 8, 20}} {
-		sim := newSimulation(0, 3, 6)
-		sim.startBroadcaster(0, false)
-		sim.runFor(test.broadcastAge)
-		owner, backup := sim.findServer(sim.record.Owner.ID), sim.findServer(sim.record.Backup.ID)
-		owner.linkBusyUntil, backup.pausedUntil = sim.now.Add(20*time.Second), sim.now.Add(30*time.Second)
-		sim.runFor(15 * time.Second)
-		requiredBps, expiringBps := owner.node.GetRequiredRepairBps(sim.now), owner.node.GetExpiringRepairBps(sim.now)
-		if requiredBps == 0 || 100*expiringBps < test.minPercent*requiredBps || 100*expiringBps > test.maxPercent*requiredBps {
-			t.Errorf("expiring rate = %d of %d bit/s, expected the percentages of %+v", expiringBps, requiredBps, test)
-		}
-	}
-}

@@ -13,13 +13,16 @@ import (
 )
 
 const (
+	// maxFetchesPerStream and maxFetchesPerNode bound the fetches in flight beyond those of countNeededFetches.
 	maxFetchesPerStream = 16
 	maxFetchesPerNode   = 64
-	// maxRepairRoundTrips overrides both limits. It is about the number of segments of DefaultDuration in a
-	// window, so shorter segments add fetches, but few bytes in flight.
-	maxRepairRoundTrips = 160
-	// minRepairRoundTrips bounds repair.extraFetchCount, and so the share of a window that is in flight.
-	minRepairRoundTrips = 8
+	// windowCopyTime is the time in which the fetches in flight copy a whole window, if the link allows. The rest
+	// of repairDeadline covers a takeover on a long path.
+	windowCopyTime = 30 * time.Second
+	// maxFetchQueueTime bounds the fetch latency above the round trip that adds fetches. On a full link, more only lengthen the queue.
+	maxFetchQueueTime = 2 * time.Second
+	// maxFetchQueueBytes bounds those fetches too. A link that is slower than declared queues the answers in the source's connections.
+	maxFetchQueueBytes = 64 << 20
 	// RepairConnectionCount is the number of connections on which a source answers. One carries a TCP
 	// window in each round trip, which is under 1 Gbit/s between continents.
 	RepairConnectionCount = 4
@@ -31,9 +34,6 @@ type repair struct {
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
-	// extraFetchCount also overrides the limits. It grows with each answer that has waited for less than a round trip, or that
-	// finds isRepairLagging, so a long path does not leave the source's link idle. A refusal or a failure halves it.
-	extraFetchCount int
 	// urgentRanges is the partner's StreamStatus.UncopiedRanges.
 	urgentRanges numberRanges
 	// retries precede queue. Each goes to the next source, or to that of findSpareSource.
@@ -129,11 +129,10 @@ func (s *stream) advanceRepair() {
 			r.startedAt = n.now
 		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
-		r.retries, r.isStalled, r.extraFetchCount = nil, false, 0
+		r.retries, r.isStalled = nil, false
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	r.extraFetchCount = min(r.extraFetchCount, s.countWindowSegments()/minRepairRoundTrips)
-	minFetchLimit := s.getBaseFetchLimit() + r.extraFetchCount
+	minFetchLimit := s.countNeededFetches()
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
 	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
@@ -161,16 +160,18 @@ func (s *stream) advanceRepair() {
 	}
 }
 
-func (s *stream) countWindowSegments() int { return len(s.window.entries) + s.repair.countFetchable() }
-
-// getBaseFetchLimit returns the number of fetches that s may have in flight, whatever other streams have.
-func (s *stream) getBaseFetchLimit() int { return 1 + s.countWindowSegments()/maxRepairRoundTrips }
-
-// isRepairLagging reports whether s, even with one more fetch, needs more rounds of fetches than the mean byte that is missing
-// from source p. It would then end after the others, on an idle link. The fetches that prevent this add about baseFetchBytes at most.
-func (s *stream) isRepairLagging(p *peer) bool {
-	fetchLimit, rates := s.getBaseFetchLimit()+s.repair.extraFetchCount+1, &p.repairRates
-	return float64(fetchLimit)*rates.missingBytes < float64(s.repair.countFetchable())*rates.baseFetchBytes
+// countNeededFetches returns the number of fetches that s may have in flight, whatever other streams have. By Little's law
+// that is the needed rate times the latency. The count is proportional to the window, so all streams of one source end together.
+func (s *stream) countNeededFetches() int {
+	source := s.node.peers[s.getRepairSource(s.repair.sourceIndex)]
+	if source == nil {
+		return 1
+	}
+	queueShare := min(maxFetchQueueBytes/float64(source.repairRates.getSharedBytes()+1), 1)
+	queueTime := min(source.repairRates.fetchLatency-source.baseRoundTrip, maxFetchQueueTime, time.Duration(queueShare*float64(windowCopyTime)))
+	latency := source.baseRoundTrip + max(queueTime, 0)
+	segmentCount := len(s.window.entries) + s.repair.countFetchable()
+	return 1 + int(time.Duration(segmentCount)*latency/windowCopyTime)
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
@@ -273,7 +274,6 @@ func (s *stream) removeFetch(index int) fetch {
 func (s *stream) failFetch(index int) {
 	r, finished := &s.repair, s.removeFetch(index)
 	finished.sourceIndex++
-	r.extraFetchCount /= 2
 	if finished.failedCount++; finished.failedCount <= len(s.record.FormerHolders) {
 		r.retries = append(r.retries, finished)
 	} else {
@@ -341,9 +341,7 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
 				r.sourceIndex = finished.sourceIndex
 			}
-			if p := s.node.openPeer(from); now.Sub(finished.startedAt) < 2*p.baseRoundTrip || s.isRepairLagging(p) {
-				r.extraFetchCount++
-			}
+			s.node.openPeer(from).repairRates.fetchLatency = now.Sub(finished.startedAt)
 		} else {
 			r.queue = slices.DeleteFunc(r.queue, func(queued entryKey) bool { return queued == key })
 		}
@@ -358,7 +356,7 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *ingestpb.Fetched, bo
 		retry := s.removeFetch(index)
 		retry.sourceIndex, retry.failedCount = s.findSpareSource(retry.sourceIndex), 0
 		r.retries = append(r.retries, retry)
-		r.pausedUntil, r.isStalled, r.extraFetchCount = now.Add(TickInterval), false, r.extraFetchCount/2
+		r.pausedUntil, r.isStalled = now.Add(TickInterval), false
 	default:
 		s.failFetch(index)
 	}

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -43,8 +42,13 @@ type repairRates struct {
 	requested, demanded recentRate
 	// standbyBps is what the loss of the peer would need from this server.
 	standbyBps int64
-	// missingBytes estimates what this server lacks from the peer, and baseFetchBytes the part that getBaseFetchLimit keeps in flight.
-	missingBytes, baseFetchBytes float64
+	// fetchLatency is the duration of the latest successful fetch of the current repair from the peer.
+	fetchLatency time.Duration
+}
+
+// getSharedBytes returns the size of the windows that this server holds together with the peer.
+func (r *repairRates) getSharedBytes() int64 {
+	return r.standbyBps * int64(repairTargetTime/time.Second) / 8
 }
 
 // estimateSegmentSize returns the mean size of the stored segments, or the size of the tail if there are none.
@@ -63,8 +67,10 @@ func (s *stream) computeRepairBps(segmentCount int, duration time.Duration) int6
 // updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
 func (n *Node) updateRepairRates() {
 	for _, p := range n.peers {
+		if p.repairRates.neededBps == 0 {
+			p.repairRates.fetchLatency = 0
+		}
 		p.repairRates.neededBps, p.repairRates.requiredBps, p.repairRates.standbyBps = 0, 0, 0
-		p.repairRates.missingBytes, p.repairRates.baseFetchBytes = 0, 0
 	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
@@ -87,8 +93,6 @@ func (n *Node) updateRepairRates() {
 			rates := &n.openPeer(source).repairRates
 			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
 			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
-			rates.missingBytes += s.estimateSegmentSize() * float64(missingCount)
-			rates.baseFetchBytes += s.estimateSegmentSize() * float64(min(s.getBaseFetchLimit(), missingCount))
 		}
 	}
 }
@@ -111,67 +115,12 @@ func (n *Node) GetRequiredRepairBps(now time.Time) (requiredBps int64) {
 	return requiredBps
 }
 
-// GetExpiringRepairBps returns the part of GetRequiredRepairBps for segments that expire before their fetch. A requester
-// counts them, because it does not know their age.
-func (n *Node) GetExpiringRepairBps(now time.Time) (expiringBps int64) {
-	backlogsByPartner := make(map[*peer][]repairBacklog)
-	for _, s := range n.streams {
-		if s.role != roleNone && !s.repair.loss.partnerLacksSince.IsZero() && !s.hasSpareCopy() {
-			p := n.openPeer(s.getPartner().ID)
-			backlogsByPartner[p] = append(backlogsByPartner[p], s.getRepairBacklog())
-		}
+// EstimateLargestRepairBytes returns the most that this server must send after the loss of one partner.
+func (n *Node) EstimateLargestRepairBytes() (byteCount int64) {
+	for _, p := range n.peers {
+		byteCount = max(byteCount, p.repairRates.getSharedBytes())
 	}
-	for p, backlogs := range backlogsByPartner {
-		expiringBps += min(computeExpiringRepairBps(now, backlogs), p.repairRates.demanded.getBps(now))
-	}
-	return expiringBps
-}
-
-// repairBacklog describes the segments of one stream that the partner lacks.
-type repairBacklog struct {
-	deadline     time.Time
-	segmentCount int
-	// expiring has those that expire before deadline, ascending. The partner fetches them in reverse order, after the others.
-	expiring []*entry
-}
-
-func (s *stream) getRepairBacklog() repairBacklog {
-	loss := &s.repair.loss
-	backlog := repairBacklog{deadline: loss.partnerLacksSince.Add(repairDeadline)}
-	for number, stored := range s.window.byNumber {
-		if loss.uncopiedRanges == nil || loss.uncopiedRanges.containsNumber(number) {
-			if backlog.segmentCount++; stored.expiresAt.Before(backlog.deadline) {
-				backlog.expiring = append(backlog.expiring, stored)
-			}
-		}
-	}
-	slices.SortFunc(backlog.expiring, func(a, b *entry) int { return cmp.Compare(a.Number, b.Number) })
-	return backlog
-}
-
-// computeExpiringRepairBps counts a segment only if it expires before its earliest fetch in a repair that ends at the deadline.
-// A stream with a short backlog ends long before that. The fastest streams are those that have maxFetchesPerStream in flight,
-// and they advance by equal counts of segments.
-func computeExpiringRepairBps(now time.Time, backlogs []repairBacklog) int64 {
-	slices.SortFunc(backlogs, func(a, b repairBacklog) int { return cmp.Compare(b.segmentCount, a.segmentCount) })
-	concurrentBacklogs := backlogs[:min(len(backlogs), maxFetchesPerNode/maxFetchesPerStream)]
-	totalCount, rateBps := 0, 0.0
-	for _, backlog := range backlogs {
-		totalCount += backlog.segmentCount
-	}
-	for _, backlog := range backlogs {
-		timeLeft := backlog.deadline.Sub(now)
-		for index, stored := range backlog.expiring {
-			earlierFetchCount := 0
-			for _, concurrent := range concurrentBacklogs {
-				earlierFetchCount += min(concurrent.segmentCount, backlog.segmentCount-1-index)
-			}
-			if stored.expiresAt.Sub(now) < timeLeft/time.Duration(totalCount)*time.Duration(earlierFetchCount) {
-				rateBps += 8 * float64(stored.Size) / max(timeLeft, minRepairTimeLeft).Seconds()
-			}
-		}
-	}
-	return int64(rateBps)
+	return byteCount
 }
 
 // GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,

@@ -44,7 +44,7 @@ type entry struct {
 	restored  bool
 	savedAt   time.Time // Lower bound.
 	expiresAt time.Time // Applies only to a saved entry.
-	// maxExpiresAt bounds what retries add to the retention.
+	// maxExpiresAt bounds what retried uploads and refused fetches add to the retention.
 	maxExpiresAt time.Time
 	// partnerExpiresAt, unless zero, is the earliest expiry that a partner has listed after the retention had started again.
 	partnerExpiresAt time.Time
@@ -91,6 +91,7 @@ type window struct {
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
+	pins           expiryPins
 	// expiredNumbers is segment.Listing.ExpiredNumbers. An HLS session's target duration outlasts its segments.
 	expiredNumbers map[int64]uint64
 	// mergedListing describes the latest call of MergePartnerListing.
@@ -199,12 +200,12 @@ func (w *window) findDueNumber(now time.Time) uint64 {
 	w.nextExpiryAt = now.Add(expiryScanInterval)
 	for _, e := range w.byNumber {
 		if now.After(e.expiresAt) {
-			due = max(due, e.Number)
+			due = max(due, w.pins.limitExpiry(now, e.Number, e.maxExpiresAt))
 		}
 	}
 	for _, mark := range w.marks {
 		if now.After(mark.expiresAt) {
-			due = max(due, mark.number)
+			due = max(due, w.pins.limitExpiry(now, mark.number, mark.maxExpiresAt))
 		}
 	}
 	return due

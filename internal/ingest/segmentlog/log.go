@@ -41,6 +41,8 @@ type Log struct {
 
 	damagedFiles []damagedFile // Constant after Open. Each has a reference that RescanDamagedFiles releases.
 
+	scrubRequests chan struct{} // Wakes ScrubEntries after a change of urgentStreams.
+
 	// Owned by the AppendEntries call that set committing.
 	lastSequence uint64
 
@@ -53,6 +55,8 @@ type Log struct {
 	committing  bool
 	damageCount int
 	closed      bool
+	// urgentStreams has the arguments of PrioritizeScrub that the scrub has not begun.
+	urgentStreams map[string]bool
 }
 
 type logFile struct {
@@ -95,6 +99,9 @@ func Open(directory string, options Options) (*Log, error) {
 		metrics:   newMetrics(options.Metrics),
 		records:   make(map[Key]*record),
 		files:     make(map[*logFile]struct{}),
+
+		scrubRequests: make(chan struct{}, 1),
+		urgentStreams: make(map[string]bool),
 	}
 	l.commitEnded = sync.NewCond(&l.mu)
 	if err := l.recoverFiles(); err != nil {

@@ -12,6 +12,7 @@ type metrics struct {
 	commitSeconds   prometheus.Histogram
 	files           prometheus.Gauge
 	diskBytes       prometheus.Gauge
+	scrubSeconds    prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -30,5 +31,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "bitlark_segmentlog_files", Help: "Log files on disk."}),
 		diskBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "bitlark_segmentlog_disk_bytes", Help: "Total size of the log files."}),
+		scrubSeconds: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "bitlark_segmentlog_scrub_seconds", Help: "Duration of the latest complete pass of the scrub."}),
 	}
 }

@@ -22,16 +22,55 @@ const (
 // ScrubEntries reads every entry once in each scrubInterval, or less often if that needs over a tenth of the time, until ctx ends.
 // It calls reportRead with nil, ErrCorrupt or the disk's error for each. A stalled read delays its return. It may outlast Close.
 func (l *Log) ScrubEntries(ctx context.Context, reportRead func(key Key, err error)) {
-	for startedAt := time.Now(); timing.SleepFor(ctx, scrubInterval-time.Since(startedAt)); {
-		startedAt = time.Now()
-		l.scrubRecords(ctx, l.listRecordsByPosition(), reportRead)
+	nextPass := time.NewTimer(scrubInterval)
+	defer nextPass.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.scrubRequests:
+			l.scrubUrgentStreams(ctx, reportRead)
+		case <-nextPass.C:
+			nextPass.Reset(scrubInterval)
+			startedAt := time.Now()
+			l.scrubRecords(ctx, l.listRecordsByPosition(), l.scrubRequests, reportRead)
+			l.metrics.scrubSeconds.Set(time.Since(startedAt).Seconds())
+		}
 	}
 }
 
-func (l *Log) scrubRecords(ctx context.Context, records []*record, reportRead func(Key, error)) {
+// PrioritizeScrub makes the entries of streams the next that ScrubEntries reads. It does not block.
+func (l *Log) PrioritizeScrub(streams ...string) {
+	for _, stream := range streams {
+		l.mu.Lock()
+		l.urgentStreams[stream] = true
+		l.mu.Unlock()
+		select {
+		case l.scrubRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (l *Log) scrubUrgentStreams(ctx context.Context, reportRead func(Key, error)) {
+	l.mu.Lock()
+	streams := l.urgentStreams
+	l.urgentStreams = make(map[string]bool)
+	l.mu.Unlock()
+	records := slices.DeleteFunc(l.listRecordsByPosition(), func(listed *record) bool { return !streams[listed.key.Stream] })
+	l.scrubRecords(ctx, records, nil, reportRead)
+}
+
+// scrubRecords reads records in order. Each value of preemptions, which may be nil, inserts the urgent streams.
+func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <-chan struct{}, reportRead func(Key, error)) {
 	var buffer []byte
 	batchStartedAt := time.Now()
 	for index, listed := range records {
+		select {
+		case <-preemptions:
+			l.scrubUrgentStreams(ctx, reportRead)
+			batchStartedAt = time.Now()
+		default:
+		}
 		if index == 0 || records[index-1].file != listed.file {
 			l.evictCompleteFile(listed.file) // The page cache would hide damage.
 		}
