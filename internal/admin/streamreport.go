@@ -2,12 +2,10 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -82,8 +80,8 @@ func (s *Service) collectOwnStreams(ctx context.Context, selection health.Select
 	}
 }
 
-// pollUploads omits what only a node that does not answer knows, and reports whether such a node may be running.
-// One without a lease may be, unless its host refuses the connection.
+// pollUploads omits what only a node that does not answer knows, and reports whether there is such a node.
+// A node without a lease may run even if its connection is refused, because a firewall can refuse it.
 func (s *Service) pollUploads(ctx context.Context, region string, selection health.Selection, timeout time.Duration) (health.Reports, bool) {
 	var isIncomplete atomic.Bool
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -95,7 +93,7 @@ func (s *Service) pollUploads(ctx context.Context, region string, selection heal
 			return s.options.Uploads.ListReports(selection)
 		}
 		reports, err := callNode[health.Reports](ctx, s.options.Transport, http.MethodGet, member.ID, path)
-		if err != nil && (member.Live || !errors.Is(err, syscall.ECONNREFUSED)) {
+		if err != nil {
 			isIncomplete.Store(true)
 		}
 		return reports

@@ -237,13 +237,13 @@ func TestHealthDoesNotHideTheRejectionsOfANodeWithoutALease(t *testing.T) {
 	}
 }
 
-func TestHealthIsIncompleteUnlessASilentNodeWithoutALeaseHasStopped(t *testing.T) {
-	for connectionErr, expected := range map[error]bool{context.DeadlineExceeded: true, syscall.ECONNREFUSED: false} {
+func TestHealthIsIncompleteWhileANodeWithoutALeaseDoesNotAnswer(t *testing.T) {
+	for _, connectionErr := range []error{context.DeadlineExceeded, syscall.ECONNREFUSED} {
 		f := newFakeFleet(t, fleetRegionCount, 1)
 		f.expireLease("node-15")
 		f.connectionErrors = map[string]error{"node-15": connectionErr}
-		if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || summary.Incomplete != expected {
-			t.Errorf("after %q: health %+v (%v), expected Incomplete = %v", connectionErr, summary, err, expected)
+		if summary, err := f.admin.GetStreamHealth(t.Context(), f.names[0]); err != nil || !summary.Incomplete {
+			t.Errorf("after %q: health %+v (%v), expected Incomplete", connectionErr, summary, err)
 		}
 	}
 }

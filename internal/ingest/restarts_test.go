@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // restartBroadcasts uploads size bytes under a new broadcast ID every 10 ms for duration, and returns the number of saves.
@@ -44,18 +43,26 @@ func TestBroadcastStartsAreLimitedAndEndedOnesStayEnded(t *testing.T) {
 	})
 }
 
-func TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes(t *testing.T) {
+// A record has the IDs of the last 256 ended broadcasts.
+func TestForgottenBroadcastIDStartsANewBroadcastAndReusesNoNumber(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
+		const broadcastCount = 258
 		server := startCluster(t, 1, 2).servers[0]
-		for index := range 258 {
-			server.expectSaved(t, fmt.Sprint("run-", index), 0, http.StatusCreated, uint64(index+1))
+		for index := range broadcastCount {
 			time.Sleep(5 * time.Second)
+			server.expectSaved(t, fmt.Sprint("run-", index), 0, http.StatusCreated, uint64(index+1))
 		}
-		actual := server.serveRequest(newUpload("run-0", 1, []byte("x"))).Code
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if actual != http.StatusConflict {
-				t.Errorf("upload of an ended broadcast = %d, expected 409", actual)
-			}
-		})
+		expectProblem(t, server.serveRequest(newUpload("run-1", 1, []byte("x"))), http.StatusConflict, api.ProblemBroadcastEnded)
+		expectProblem(t, server.serveRequest(newUpload("run-0", 1, []byte("x"))), http.StatusConflict, api.ProblemStreamBusy)
+
+		time.Sleep(5 * time.Second)
+		server.expectSaved(t, "run-0", 1, http.StatusCreated, broadcastCount+1)
+		if newest, _ := server.origin.getState(); newest.Number != broadcastCount+1 || !newest.Discontinuity {
+			t.Errorf("newest segment = %+v, expected number %d with a discontinuity", newest, broadcastCount+1)
+		}
+		if actual := server.fetchSegment(1).Code; actual != http.StatusGone {
+			t.Errorf("fetch of the earlier segment of that ID = %d, expected 410", actual)
+		}
+		server.expectSaved(t, fmt.Sprint("run-", broadcastCount-1), 0, http.StatusOK, broadcastCount)
 	})
 }

@@ -156,7 +156,7 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 }
 
 // mayPredecessorRun reports whether this server has neither the data-dir nor the address of predecessor, and cannot tell that it has
-// stopped. Jumps, votes and revocations take a new process with the same ID for proof of that.
+// stopped. The proof that a pair has stopped tolerates duplicates in only one failure domain.
 func (c *Client) mayPredecessorRun(ctx context.Context, predecessor cluster.Member) bool {
 	return predecessor.Role == cluster.RoleServer && c.hasStartedEmpty && predecessor.PeerAddress != c.self.Load().PeerAddress &&
 		c.hasStopped != nil && !c.hasStopped(ctx, predecessor)

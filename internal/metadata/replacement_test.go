@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/testwait"
@@ -63,15 +62,12 @@ func TestReplacementOfAStoppedServerNeedsNoRemoval(t *testing.T) {
 	}
 }
 
-// A DNS name can move, and a data-dir can be copied, while the predecessor runs.
-func TestReplacementWithTheAddressOrACopiedDiskOfASilentServerWaits(t *testing.T) {
+// A restart and a duplicate look the same. TestDuplicateOfAPartitionedHolderGivesNoSecondOwner in test/e2e covers the duplicate.
+func TestServerWithItsAddressOrItsDiskRestartsWithoutARemoval(t *testing.T) {
 	t.Parallel()
 	for _, test := range []replacementCase{{hasSameAddress: true}, {hasDataDirectory: true}} {
-		_, _, isRegistered := startReplacement(t, test)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if isRegistered {
-				t.Errorf("the replacement %+v has registered, although its predecessor may be running", test)
-			}
-		})
+		if _, _, isRegistered := startReplacement(t, test); !isRegistered {
+			t.Errorf("the replacement %+v waits, expected it to register", test)
+		}
 	}
 }

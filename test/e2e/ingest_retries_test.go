@@ -22,6 +22,7 @@ type uploadAnswer struct {
 	Status int
 	Number uint64
 	Type   api.ProblemType
+	Detail string
 }
 
 // uploadShortSegment uploads a segment of 0.5 s to the stream "chess". Its body is its path.
