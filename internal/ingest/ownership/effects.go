@@ -1,6 +1,3 @@
-// Package ownership is the deterministic core of ingest: numbering, two-server saves, sealing,
-// takeover, repair and expiry. Requests, messages, ticks and I/O completions go in, and Effects
-// come out. It reads no clock and does no I/O. docs/ingest.md describes the protocol.
 package ownership
 
 import (
