@@ -36,14 +36,15 @@ type connection struct {
 	isLastRequest    bool
 	hasServedRequest bool
 	isReused         bool         // The current request is not the first.
-	headerTimer      *time.Timer  // Ends an adopted connection whose first headers are late.
+	headerTimer      *time.Timer  // Ends a connection whose headers are late.
 	continuation     Continuation // Of the suspended request.
 	heldResponse     *response    // Complete, and not sent yet.
 	writeDeadline    time.Time
 	sentPrefixSize   int // The bytes of the next response that ConfirmClient has sent.
 	remoteAddress    string
 	tlsState         *tls.ConnectionState
-	unread           []byte // Bytes that were read before net/http adopted the connection.
+	unread           []byte          // The start of an incomplete request, or what was read before net/http adopted the connection.
+	framing          *framingScanner // Of a connection that net/http has adopted.
 }
 
 type connectionKey struct{}
@@ -153,12 +154,14 @@ func (c *connection) closeSocket() error {
 	return err
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
+// Read is called only by net/http.
+func (c *connection) Read(buffer []byte) (size int, err error) {
+	defer func() { c.framing.scanInput(buffer[:size]) }()
 	if len(c.unread) == 0 {
 		c.unread = nil
 		return c.Conn.Read(buffer)
 	}
-	size := copy(buffer, c.unread)
+	size = copy(buffer, c.unread)
 	c.unread = c.unread[size:]
 	return size, nil
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"time"
 )
@@ -20,7 +19,7 @@ func TestRequestIsAnsweredAfterHalfClose(t *testing.T) {
 			continuation := continuationFunc(func(ctx context.Context, writer http.ResponseWriter) { fmt.Fprint(writer, ctx.Err()) })
 			SuspendRequest(request.Context(), writer, continuation, func(resumer Resumer) { time.AfterFunc(100*time.Millisecond, resumer.ResumeRequest) })
 		})
-		for _, path := range []string{"/", strings.Repeat("/a", maxSimpleRequestBytes)} { // net/http serves the second.
+		for _, path := range []string{"/", fallbackPath} {
 			for _, waitsForHandler := range []bool{false, true} {
 				c := server.openConnection(t)
 				if c.sendRequest(path); waitsForHandler {

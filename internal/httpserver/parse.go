@@ -9,8 +9,15 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// maxSimpleRequestBytes covers a browser's request with a token.
-const maxSimpleRequestBytes = 2 << 10
+// isIncompleteRequest reports whether further bytes can make data a simple request.
+func isIncompleteRequest(data []byte) bool {
+	method, _, _ := bytes.Cut(data, []byte(" "))
+	return len(data) == 0 || isSimpleMethod(string(method)) && !bytes.Contains(data, []byte("\n\r\n")) && !bytes.Contains(data, []byte("\n\n"))
+}
+
+func isSimpleMethod(method string) bool {
+	return method == http.MethodGet || method == http.MethodDelete || method == http.MethodOptions
+}
 
 // requestParser reuses the memory of its previous request.
 type requestParser struct {
@@ -25,8 +32,7 @@ func (p *requestParser) parseSimpleRequest(data []byte) *http.Request {
 	// The line is a string of its own, because a handler may keep a part of it.
 	line, fields, _ := bytes.Cut(data, []byte(" HTTP/1.1\r\n"))
 	method, target, _ := strings.Cut(string(line), " ")
-	if method != http.MethodGet && method != http.MethodDelete && method != http.MethodOptions ||
-		!strings.HasPrefix(target, "/") || strings.Contains(target, " ") {
+	if !isSimpleMethod(method) || !strings.HasPrefix(target, "/") || strings.Contains(target, " ") {
 		return nil
 	}
 	parsedURL, err := url.ParseRequestURI(target) // It rejects control characters.

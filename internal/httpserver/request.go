@@ -2,20 +2,27 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"runtime/debug"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // errWouldBlock is a temporary net.Error, so crypto/tls continues after it, even within a record.
 var errWouldBlock error = syscall.EAGAIN
 
+// emptyLine may precede a request (RFC 9112, section 2.2).
+const emptyLine = "\r\n"
+
 // exchange is the memory of a running request. It belongs to a goroutine, and not to a connection.
 type exchange struct {
-	input    [maxSimpleRequestBytes]byte
+	input    [maxHeaderBytes]byte
 	parser   requestParser
 	response response
 }
@@ -43,20 +50,18 @@ func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
 			isOpen = c.serveRequest(&e.response, nil)
 			continue
 		}
-		// An error that comes with bytes is returned again by the next read.
-		size, err := c.readPlaintext(e.input[:])
-		if size == 0 && errors.Is(err, errWouldBlock) {
+		input, request, err := c.readRequest(e)
+		if errors.Is(err, errWouldBlock) {
 			if c.parkConnection(eventInput) {
 				return false
 			}
 			continue
 		}
-		if size == 0 || !c.server.Connections.setState(c, stateActive) {
+		if err != nil {
 			break
 		}
-		request := e.parser.parseSimpleRequest(e.input[:size])
 		if request == nil {
-			c.unread, c.isPolled = bytes.Clone(e.input[:size]), false
+			c.unread, c.isPolled = bytes.Clone(input), false
 			_ = c.server.workers.poller.watchInput(c, false) // It fails only for a closed socket.
 			c.server.standard.adoptConnection(c)
 			return false
@@ -65,6 +70,58 @@ func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
 	}
 	c.Close()
 	return false
+}
+
+// readRequest returns a simple request, or else the input for net/http. Cookies spread a request over several
+// packets or TLS records, so at errWouldBlock it keeps an incomplete one in c.unread.
+func (c *connection) readRequest(e *exchange) (input []byte, request *http.Request, err error) {
+	size := copy(e.input[:], c.unread)
+	c.unread = nil
+	for {
+		// An error that comes with bytes is returned again by the next read.
+		readSize, err := c.readPlaintext(e.input[size:])
+		if readSize == 0 {
+			if size > 0 && errors.Is(err, errWouldBlock) {
+				c.unread = bytes.Clone(e.input[:size])
+				if len(bytes.TrimPrefix(c.unread, []byte(emptyLine))) > 0 {
+					c.startHeaderTimer()
+				}
+			}
+			return nil, nil, cmp.Or(err, io.ErrNoProgress)
+		}
+		size += readSize
+		input = bytes.TrimPrefix(e.input[:size], []byte(emptyLine))
+		if len(input) > 0 && !c.server.Connections.setState(c, stateActive) {
+			return nil, nil, net.ErrClosed
+		}
+		if bytes.HasSuffix(input, []byte(emptyLine+emptyLine)) {
+			if request = e.parser.parseSimpleRequest(input); request != nil {
+				c.stopHeaderTimer()
+			}
+			return input, request, nil
+		}
+		if size == len(e.input) || !isIncompleteRequest(input) {
+			return input, nil, nil
+		}
+	}
+}
+
+// startHeaderTimer ends c unless its headers arrive in time. The first request's time counts from the accept.
+func (c *connection) startHeaderTimer() {
+	timeout := readHeaderTimeout
+	if !c.hasServedRequest {
+		timeout -= time.Since(c.acceptedAt)
+	}
+	if c.headerTimer == nil {
+		c.headerTimer = time.AfterFunc(timeout, c.abortConnection)
+	}
+}
+
+func (c *connection) stopHeaderTimer() {
+	if c.headerTimer != nil {
+		c.headerTimer.Stop()
+		c.headerTimer = nil
+	}
 }
 
 func (c *connection) readPlaintext(buffer []byte) (int, error) {

@@ -99,7 +99,7 @@ func TestRequestsAreReadAsByStandardServer(t *testing.T) {
 		"simple":        simpleRequest,
 		"pipelined":     simpleRequest + simpleRequest,
 		"bare newlines": "GET / HTTP/1.1\nHost: a\n\n",
-		"long":          "GET / HTTP/1.1\r\nHost: a\r\nCookie: " + strings.Repeat("c", 2*maxSimpleRequestBytes) + "\r\n\r\n",
+		"long":          "GET / HTTP/1.1\r\nHost: a\r\nCookie: " + strings.Repeat(" ", maxHeaderBytes/4) + "c\r\n\r\n",
 		"version 1.0":   "GET / HTTP/1.0\r\n\r\n",
 		"close":         "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n",
 		"head":          "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n",

@@ -6,13 +6,16 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // standardServer is a net/http server, and the listener from which it takes connections.
 type standardServer struct {
 	http.Server
-	listener handoffListener
+	listener     handoffListener
+	adoptedCount prometheus.Counter
 }
 
 type handoffListener struct {
@@ -22,13 +25,20 @@ type handoffListener struct {
 }
 
 func newStandardServer(s *server, address net.Addr) *standardServer {
-	return &standardServer{listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
+	adoptedCount := promauto.With(s.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "bitlark_http_fallback_connections_total",
+		Help: "Connections that have left the shared workers for a goroutine of their own: those with an upload, a HEAD request, pipelining or HTTP/1.0.",
+	})
+	return &standardServer{adoptedCount: adoptedCount, listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if size := measureHeader(request); size > maxHeaderBytes { // net/http allows 4 to 8 KiB above its limit.
 				http.Error(writer, fmt.Sprintf("request line and headers have %d bytes, expected at most %d", size, maxHeaderBytes), http.StatusRequestHeaderFieldsTooLarge)
 				return
 			}
 			c := getConnection(request.Context())
+			if c.framing.isAmbiguous(request) {
+				writer.Header().Set("Connection", "close")
+			}
 			if c.events.fin.isWatched && isHalfCloseAllowed(request) { // net/http ends its context at the FIN.
 				request = request.WithContext(c.ctx)
 			}
@@ -41,8 +51,8 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 		},
 		ConnState: func(accepted net.Conn, state http.ConnState) {
 			c := accepted.(*connection)
-			if state != http.StateNew && c.headerTimer != nil { // StateActive follows the headers.
-				c.headerTimer.Stop()
+			if state != http.StateNew { // StateActive follows the headers.
+				c.stopHeaderTimer()
 			}
 			if state == http.StateActive {
 				s.Connections.setState(c, stateActive)
@@ -80,8 +90,10 @@ func (s *standardServer) serveConnections(ctx context.Context) {
 // adoptConnection serves the remaining requests of c, and closes it.
 func (s *standardServer) adoptConnection(c *connection) {
 	if !c.hasServedRequest { // net/http would count readHeaderTimeout from now.
-		c.headerTimer = time.AfterFunc(time.Until(c.acceptedAt.Add(readHeaderTimeout)), c.abortConnection)
+		c.startHeaderTimer()
 	}
+	s.adoptedCount.Inc()
+	c.framing = new(framingScanner)
 	select {
 	case s.listener.connections <- c:
 	case <-s.listener.closed:

@@ -59,8 +59,15 @@ func (s *testServer) openConnection(t *testing.T) *testConnection {
 	return c
 }
 
+// fallbackPath gets a field with which net/http serves its request.
+const fallbackPath = "/fallback"
+
 func (c *testConnection) sendRequest(path string) {
-	fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: a\r\n\r\n", path)
+	var field string
+	if path == fallbackPath {
+		field = "Content-Length: 0\r\n"
+	}
+	fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: a\r\n%s\r\n", path, field)
 }
 
 func (c *testConnection) expectBody(t *testing.T, expected string) {
@@ -116,7 +123,7 @@ func TestDisconnectResumesRequest(t *testing.T) {
 			continuation := continuationFunc(func(ctx context.Context, _ http.ResponseWriter) { results <- ctx.Err() })
 			SuspendRequest(request.Context(), writer, continuation, func(Resumer) { suspended <- struct{}{} })
 		})
-		for _, path := range []string{"/", strings.Repeat("/a", maxSimpleRequestBytes)} { // net/http serves the second.
+		for _, path := range []string{"/", fallbackPath} {
 			c := server.openConnection(t)
 			c.sendRequest(path)
 			<-suspended
