@@ -12,6 +12,7 @@ var dashboardPage string
 // RegisterDashboard adds /dashboard to mux. The page holds no data: its script asks the admin API.
 func RegisterDashboard(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", http.RedirectHandler("/dashboard", http.StatusFound))
+	mux.Handle("GET /dashboard/{$}", http.RedirectHandler("/dashboard", http.StatusFound))
 	mux.HandleFunc("GET /dashboard", func(writer http.ResponseWriter, _ *http.Request) {
 		header := writer.Header()
 		header.Set("Content-Type", "text/html; charset=utf-8")

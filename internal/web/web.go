@@ -40,10 +40,10 @@ func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.Rost
 	page := template.Must(template.ParseFS(files, "watch.html"))
 	joinScript := sessionScript + joinStatement
 	contentSecurityPolicy := fmt.Sprintf(policyFormat, computeDigest(joinScript), computeDigest(watchStyle))
-	mux.HandleFunc("GET /watch/{stream}", func(writer http.ResponseWriter, request *http.Request) {
+	servePage := func(writer http.ResponseWriter, request *http.Request) {
 		stream, err := api.GetStreamName(request)
 		if err != nil {
-			api.WriteError(writer, err)
+			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
 		header := writer.Header()
@@ -56,7 +56,9 @@ func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.Rost
 			"EntryURL":   (&url.URL{Path: "/hls/" + stream + "/index.m3u8", RawQuery: request.URL.RawQuery}).String(),
 			"JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
 		})
-	})
+	}
+	mux.HandleFunc("GET /watch/{stream}", servePage)
+	mux.HandleFunc("GET /watch/{stream}/{$}", servePage)
 	mux.HandleFunc("GET /assets/{file}", newAssetHandler(files, "assets/"))
 	mux.HandleFunc("GET /assets/hlsjs/{file}", newAssetHandler(hlsjs.Files, ""))
 }

@@ -20,6 +20,7 @@ func TestRoutes(t *testing.T) {
 		content string
 	}{
 		{"/watch/Chess", http.StatusOK, `data-stream="chess" data-fallbacks="http://b&#34;&gt;&lt;script&gt;"`},
+		{"/watch/chess/", http.StatusOK, `data-stream="chess"`},
 		{"/watch/%3Cscript%3E", http.StatusBadRequest, "stream name"},
 		{"/assets/player.js", http.StatusOK, "class Player"},
 		{"/assets/hlsjs/LICENSE", http.StatusOK, "Apache License"},

@@ -137,27 +137,34 @@ function describeServer(server, placement) {
 function createServer({ server, replica, role }) {
   const meter = createElement("meter", "");
   Object.assign(meter, { low: 0.7, high: 0.85, optimum: 0, value: server.reserved_bps / server.capacity_bps });
-  const element = createElement("div", `server ${server.state} ${role && "holder"}`,
+  const element = createElement("button", `server ${server.state} ${role && "holder"}`,
     createElement("p", "detail", server.id),
     createElement("p", isAnswering(server) ? "" : "problem", server.state === "serving" ? formatQuantity(server.viewer_count, "viewers") : server.state),
     meter,
     createElement("p", "detail replicas", role ? `${role}: ${formatCount(replica?.viewer_count ?? 0)}` : "\u00a0"));
-  element.title = [
+  element.dataset.server = server.id;
+  element.title = formatServerCounts(server);
+  return element;
+}
+
+/** @param {ServerStatus} server */
+function formatServerCounts(server) {
+  return [
     `${server.id}: ${server.state}`,
-    `${formatShare(meter.value)} of ${formatCount(server.capacity_bps / 1e6)} Mbit/s`,
+    `${formatShare(server.reserved_bps / server.capacity_bps)} of ${formatCount(server.capacity_bps / 1e6)} Mbit/s`,
     `${server.viewer_count} viewers, ${server.replica_count} replicas`,
     `owner or backup of ${server.held_stream_count} streams, ${server.unrepaired_count} segments unrepaired`,
     `${server.refusal_total} refusals, ${server.gap_total} gaps and ${server.failover_total} failovers since its start`,
   ].join("\n");
-  return element;
 }
 
 /**
  * @param {RegionStatus} region
  * @param {StreamStatus | undefined} placement
  * @param {string} filter A part of the ID, state or role of the servers to show.
+ * @param {string} selectedServer The ID of the server whose counts are shown.
  */
-export function createRegion(region, placement, filter) {
+export function createRegion(region, placement, filter, selectedServer) {
   const { servers, directories } = region;
   const matches = servers.map((server) => describeServer(server, placement)).filter(({ server, role }) => `${server.id} ${server.state} ${role}`.toLowerCase().includes(filter));
   if (matches.length > MAX_LABELLED_SERVERS) {
@@ -171,6 +178,7 @@ export function createRegion(region, placement, filter) {
       createElement("p", "", `${formatQuantity(sumValues(servers, (server) => server.viewer_count), "viewers")}, ${formatShare(computeLoad(servers))} load`)),
     createElement("div", "servers", ...labelled.map(createServer)),
     createElement("div", "servers compact", ...matches.map(createServer)),
+    ...servers.filter(({ id }) => id === selectedServer).map((server) => createElement("p", "server-counts", formatServerCounts(server))),
     createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
     ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));
 }

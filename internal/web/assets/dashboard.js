@@ -8,6 +8,7 @@ import { listWarnings } from "./dashboard-warnings.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 8000;
+const MAX_CURRENT_AGE_MILLISECONDS = 3 * POLL_MILLISECONDS;
 const TOKEN_KEY = "bitlark-admin-token";
 
 /** @param {string} selector */
@@ -38,8 +39,14 @@ class Dashboard {
   /** An empty value follows the largest stream. */
   #streamInput = /** @type {HTMLInputElement} */ (getElement("#stream-name"));
   #filterInput = /** @type {HTMLInputElement} */ (getElement("#server-filter"));
+  /** The ID of the server whose counts are shown, or "". */
+  #selectedServer = "";
+  /** When the shown status was received, on the clock of Date.now, which also runs during a suspension. */
+  #receivedAt = Infinity;
+  #isOutdated = false;
 
   constructor() {
+    setInterval(() => this.#showAge(), POLL_MILLISECONDS / 4);
     getElement("#sign-in").addEventListener("submit", (event) => {
       event.preventDefault();
       const input = /** @type {HTMLInputElement} */ (getElement("#token"));
@@ -51,6 +58,9 @@ class Dashboard {
     for (const type of ["pointerdown", "click"]) {
       getElement("#stream-rows").addEventListener(type, (event) => {
         this.#streamInput.value = /** @type {Element} */ (event.target).closest("tr")?.dataset.stream ?? this.#streamInput.value;
+      });
+      getElement("#regions").addEventListener(type, (event) => {
+        this.#selectedServer = /** @type {Element} */ (event.target).closest("button")?.dataset.server ?? this.#selectedServer;
       });
     }
     this.#setToken(sessionStorage.getItem(TOKEN_KEY) ?? "", "");
@@ -75,6 +85,7 @@ class Dashboard {
     getElement("#sign-in").hidden = token !== "";
     getElement("#sign-out").hidden = token === "";
     getElement("main").hidden = true;
+    this.#receivedAt = Infinity;
     getElement("#notice").textContent = notice;
   }
 
@@ -85,13 +96,24 @@ class Dashboard {
       getElement("#token").focus();
       return;
     }
+    this.#isOutdated = true;
     getElement("main").classList.add("outdated");
     getElement("#notice").textContent = `This directory node does not answer (${error.message}). Every other one has the same dashboard.`;
+  }
+
+  #showAge() {
+    const ageMilliseconds = Date.now() - this.#receivedAt;
+    if (ageMilliseconds > MAX_CURRENT_AGE_MILLISECONDS && !this.#isOutdated && !getElement("main").hidden) {
+      this.#isOutdated = true;
+      getElement("main").classList.add("outdated");
+      getElement("#notice").textContent = `These figures are from ${new Date(this.#receivedAt).toLocaleTimeString()}. This directory node is slow to answer.`;
+    }
   }
 
   async #refreshPage() {
     /** @type {ClusterStatus} */
     const status = await fetchAdminDocument("status");
+    const receivedAt = Date.now();
     this.#history.addStatus(status);
     const stream = this.#streamInput.value.trim().toLowerCase() || (status.top_streams[0]?.stream ?? "");
     /** @type {StreamStatus | undefined} The stream may have ended in the meantime. */
@@ -114,10 +136,16 @@ class Dashboard {
     }
     getElement("#stream-chart").replaceChildren(...(stream ? createStreamChart(samples, stream) : []));
     getElement("#legend").textContent = `Bars show reserved egress. ${stream && `Outlined servers hold ${stream}, with their role and their viewers of it.`}`;
-    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement, this.#filterInput.value.trim().toLowerCase())));
+    const focusedServer = document.activeElement?.closest("button")?.dataset.server ?? "";
+    const filter = this.#filterInput.value.trim().toLowerCase();
+    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement, filter, this.#selectedServer)));
+    getElement(`[data-server="${CSS.escape(focusedServer)}"]`)?.focus({ preventScroll: true });
     getElement("#notice").textContent = "";
     getElement("main").classList.remove("outdated");
     getElement("main").hidden = !sessionStorage.getItem(TOKEN_KEY);
+    this.#receivedAt = receivedAt;
+    this.#isOutdated = false;
+    this.#showAge();
   }
 }
 

@@ -58,6 +58,8 @@ export class Player {
   #currentFragment;
   /** Whether the session has failed while the browser was offline. The next join would discard the buffer, so it waits. */
   #hasFailedOffline = false;
+  /** Whether a request has failed since the latest playlist, which then says nothing about the broadcaster. */
+  #hasRequestFailed = false;
 
   /**
    * @param {HTMLVideoElement} video
@@ -94,6 +96,9 @@ export class Player {
       return this.#status || "Paused";
     }
     if (this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) {
+      if (this.#hasRequestFailed) {
+        return "The server does not answer";
+      }
       return this.getLatency() < TOLERANCE_SECONDS && this.#isPlaylistCurrent() ? "Waiting for the broadcaster" : "Buffering";
     }
     return this.isLive ? "Live" : "Rewound";
@@ -125,9 +130,14 @@ export class Player {
     this.joinStream();
   }
 
+  /** A viewer that lost its session continues an ended broadcast too. Only the rewind entry admits it, and that playlist has any raid. */
   joinStream() {
     this.#status ||= "Joining";
-    this.#awaitSession(openSession(this.#buildEntryUrl(this.stream, this.isLive), this.#position, this.#playedNumber));
+    const generation = this.#generation + 1;
+    const openEntry = (/** @type {boolean} */ isLive) => openSession(this.#buildEntryUrl(this.stream, isLive), this.#position, this.#playedNumber);
+    const isResuming = this.isLive && this.#playlistUrl !== "";
+    this.#awaitSession(openEntry(this.isLive).catch((/** @type {Partial<StatusError>} */ error) =>
+      isResuming && error.response?.status === 404 && generation === this.#generation ? openEntry(false) : Promise.reject(error)));
   }
 
   /** Stops playback and releases the slot. */
@@ -245,6 +255,7 @@ export class Player {
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
     hls.on(Hls.Events.ERROR, (_, error) => {
+      this.#hasRequestFailed ||= error.type === Hls.ErrorTypes.NETWORK_ERROR && error.details !== Hls.ErrorDetails.INTERNAL_ABORTED;
       if (error.fatal && error.type === Hls.ErrorTypes.NETWORK_ERROR && !navigator.onLine) {
         this.#hasFailedOffline = true;
       } else if (error.fatal && !(this.#rejectedFragment && error.type === Hls.ErrorTypes.MEDIA_ERROR)) {
@@ -281,6 +292,7 @@ export class Player {
     let lastListedNumber = Infinity;
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
       this.#setPlaylistUrl(details.url);
+      this.#hasRequestFailed = false;
       if (details.startSN > lastListedNumber + 1) {
         // hls.js gives each omitted number a target duration. After the jump of a restore, its timestamp arithmetic would block the tab.
         this.#joinAt(this.#position);

@@ -63,6 +63,16 @@ if (Hls.isSupported()) {
     player.seekToLive();
     video.focus(); // The button is about to be disabled.
   });
+  // The video's own timeline covers only its session, and not the window.
+  video.addEventListener("keydown", (event) => {
+    if (event.key === "Home") {
+      event.preventDefault();
+      player.rewindBy(Infinity);
+    } else if (event.key === "End") {
+      event.preventDefault();
+      player.seekToLive();
+    }
+  }, { capture: true });
   addEventListener("pagehide", () => player.leaveStream());
   addEventListener("pageshow", (event) => event.persisted && player.joinStream());
   setInterval(() => renderState(player), REFRESH_INTERVAL_MS);
