@@ -65,7 +65,7 @@ func (c *DrainCommand) Run(ctx context.Context) error {
 	}
 	deadline := time.Now().Add(c.Timeout)
 	for printed := ""; status.State != api.NodeDrained; {
-		if status.State == api.NodeServing || status.State == api.NodeRecovering {
+		if status.State == api.NodeServing || status.State == api.NodeRecovering || status.State == api.NodeDiskFault {
 			return fmt.Errorf("server %q has restarted, which ended its drain", c.Server)
 		}
 		if progress := describeDrain(status); progress != printed {

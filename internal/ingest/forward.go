@@ -105,7 +105,9 @@ func (s *Service) submitRequest(ctx context.Context, request *ingestpb.SubmitReq
 // explainTimeout returns the 503 for a request of stream that no owner has answered.
 func (s *Service) explainTimeout(stream string) *api.Problem {
 	var blocked *api.Problem
-	s.useNode(func(node *ownership.Node, _ time.Time) { blocked = node.ExplainBlockedRecovery(stream) })
+	s.useNode(func(node *ownership.Node, _ time.Time) {
+		blocked = cmp.Or(node.ExplainBlockedRecovery(stream), node.ExplainDiskFaults(stream))
+	})
 	return cmp.Or(blocked, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
 		"the owner of stream %q or the metadata store did not answer within %v", stream, submitTimeout))
 }

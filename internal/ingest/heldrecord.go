@@ -56,11 +56,13 @@ func (s *Service) saveRecord(ctx context.Context, stream string, epoch uint64) e
 	results := make(chan error, 1)
 	go func() {
 		defer s.recordWrites.Release(1)
-		reportFailure := func() { s.useNode((*ownership.Node).HandleRecordWriteFailure) }
-		stall := time.AfterFunc(queueTimeout, reportFailure)
+		reportFailure := func(cause error) {
+			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleRecordWriteFailure(now, cause) })
+		}
+		stall := time.AfterFunc(queueTimeout, func() { reportFailure(ownership.ErrDiskStalled) })
 		err := s.options.SaveRecord(stream, epoch)
 		if stall.Stop() && err != nil {
-			reportFailure()
+			reportFailure(err)
 		}
 		results <- err
 	}()

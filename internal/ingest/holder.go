@@ -123,6 +123,7 @@ func (h localHolder) DescribeStream(ctx context.Context, request *ingestpb.Descr
 		}
 		node.PinSegment(now, request.Stream, request.RefusedNumber)
 		response = node.DescribeStream(now, request.Stream, request.ListSegments)
+		response.DiskFaults = node.ListDiskFaults(request.Stream)
 	})
 	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
 		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -90,5 +91,8 @@ func (s *Service) describeStream(ctx context.Context, id string, request *ingest
 		return nil
 	}
 	s.routes.mergeRoute(request.Stream, response.Route)
+	for id, fault := range response.DiskFaults {
+		s.useNode(func(node *ownership.Node, _ time.Time) { node.HandleDiskReport(cluster.NodeID(id), fault) })
+	}
 	return response
 }

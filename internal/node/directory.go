@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/playback"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/web"
 )
@@ -38,9 +39,17 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	adminTransport := m.network.NewHTTPTransport(admin.Protocol)
 	defer adminTransport.CloseIdleConnections()
 	revoker := admin.Revoker{Client: m.metadata, Transport: adminTransport}
-	service := directory.New(directory.Options{
+	var service *directory.Service
+	fetchReporter := ingest.NewFetchReporter(m.network, func(_ context.Context, stream string) []string {
+		if location := service.GetLocation(stream); location.Owner != "" {
+			return []string{string(location.Owner), string(location.Backup)}
+		}
+		return nil
+	})
+	m.addServices(fetchReporter.Run)
+	service = directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
-		ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
+		ReportFetch: fetchReporter.ReportFetch, ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
 		AdminToken: files.adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	mux := newMux(m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })

@@ -52,7 +52,7 @@ func (s *server) GetState() api.NodeState {
 		if !s.process.areTakedownsRecovered.Load() { // An ordinary start also refuses playback until it has read etcd.
 			return api.NodeRecovering
 		}
-		return s.keyring.GetState()
+		return s.getRunningState()
 	}
 	if s.drain.viewersMoved.Load() && s.drain.windowCopied.Load() {
 		return api.NodeDrained

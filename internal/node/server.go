@@ -42,6 +42,7 @@ type server struct {
 	playback *playback.Service
 	drain    *drainState
 	process  *ServerProcess
+	storage  storageMonitor
 
 	takedowns       *takedownTable
 	heldStreamsFile *stateFile[[]ownership.HeldStream]
@@ -143,7 +144,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 
-	mux := newMux(s.Metrics, s.checkHealth)
+	mux := newMux(s.Metrics, s.checkDiskAndHealth)
 	s.waitUntilReady = directoryAgent.WaitUntilReady
 	directoryAgent.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, s.self, s.metadata)
@@ -155,7 +156,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 	s.playback = playback.New(playback.Options{
-		Self: s.self, Delivery: s.delivery, Window: s.ingest, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
+		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
 		EndedPlaylists: endedPlaylists,
 	})
 	s.addServices(newStateFile(endedPlaylistsPath, s.playback.ListEndedPlaylists, s.Logger).saveChanges)
@@ -180,6 +181,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addServices(takedownView.Run, func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
 	adminHandler := takedownView.NewPollHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
+	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
 	readInitialWindow := initialwindow.NewCachedReader()
 	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.

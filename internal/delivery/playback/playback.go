@@ -58,6 +58,9 @@ type Window interface {
 
 // Options configures a Service.
 type Options struct {
+	// ReportFetch, unless nil, gets the result of each request for a segment. It must not block.
+	ReportFetch func(stream string, number uint64, result error)
+
 	Self     cluster.Member
 	Delivery *delivery.Service
 	Window   Window

@@ -81,6 +81,9 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 			s.catalog.markSeen(path.stream, path.viewerID)
 		}
 	}
+	if resource == resourceSegment && s.options.ReportFetch != nil {
+		s.options.ReportFetch(path.stream, number, err)
+	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
 		previous := s.catalog.getProgress(path.stream, path.viewerID)

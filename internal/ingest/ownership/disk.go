@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -21,6 +22,7 @@ type diskHealth struct {
 	backoffUntil     time.Time
 	// slowUntil ends the attempt to hand all streams over because their writes are slower than real time.
 	slowUntil time.Time
+	faults    diskFaults
 }
 
 func (d *diskHealth) isHealthy(now time.Time) bool {
@@ -40,7 +42,8 @@ const ReadStallTimeout = writeTimeout
 // CountStalledReads adds delta to the number of reads in flight that have taken ReadStallTimeout.
 func (n *Node) CountStalledReads(delta int) { n.disk.stalledReadCount += delta }
 
-func (d *diskHealth) recordFailure(now time.Time) {
+func (d *diskHealth) recordFailure(now time.Time, cause error) {
+	d.faults.writeFault = describeWriteError(cause)
 	if now.Before(d.backoffUntil) {
 		return
 	}
@@ -74,6 +77,7 @@ func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))
 	}
 	s.node.disk.writes[key] = s.node.now
+	s.node.disk.faults.latestBodyBytes = cmp.Or(len(body), s.node.disk.faults.latestBodyBytes)
 	s.node.effects.WriteEntry(segmentlog.Entry{Key: key, Metadata: header, Body: body})
 }
 
@@ -86,7 +90,7 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	}
 	delete(n.disk.writes, key)
 	if err != nil {
-		n.disk.recordFailure(now)
+		n.disk.recordFailure(now, err)
 	}
 	if key.Epoch == receiptEpoch {
 		s.handleReceiptResult(key, err)
@@ -110,9 +114,9 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 }
 
 // HandleRecordWriteFailure reports that a write of ListHeldStreams has failed or stalled.
-func (n *Node) HandleRecordWriteFailure(now time.Time) {
+func (n *Node) HandleRecordWriteFailure(now time.Time, cause error) {
 	n.beginEvent(now)
-	n.disk.recordFailure(now)
+	n.disk.recordFailure(now, cause)
 }
 
 type readFailure uint8
@@ -136,6 +140,7 @@ func (n *Node) HandleEntryRead(now time.Time, key segmentlog.Key, err error) {
 	case errors.Is(err, segmentlog.ErrCorrupt), errors.Is(err, segmentlog.ErrNotFound):
 		n.HandleDamage(now, key)
 	default:
+		n.disk.faults.readFault = diskReport{"fails reads" + formatErrno(err), now}
 		n.recordRead(now, key, readFailureIO)
 	}
 }

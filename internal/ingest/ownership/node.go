@@ -167,6 +167,9 @@ func (n *Node) HandleMessage(now time.Time, from cluster.NodeID, message *ingest
 
 // dispatchMessage returns the stream that must advance, if any.
 func (n *Node) dispatchMessage(from cluster.NodeID, message *ingestpb.Message, payload []byte) *stream {
+	if hasDiskReport(message) {
+		n.HandleDiskReport(from, message.DiskFault)
+	}
 	switch kind := message.Kind.(type) {
 	case *ingestpb.Message_Ping:
 		n.handlePing(from, kind.Ping)
@@ -243,6 +246,9 @@ func (n *Node) endEvent(s *stream) {
 }
 
 func (n *Node) sendMessage(to cluster.NodeID, message *ingestpb.Message, payload []byte) {
+	if hasDiskReport(message) {
+		message.DiskFault = n.disk.getBlockingFault(n.now)
+	}
 	if to == n.self.ID {
 		n.loopback = append(n.loopback, envelope{message, payload})
 		return

@@ -114,7 +114,8 @@ func (s *stream) advanceRequests() {
 		s.observeUpload(&request.Request)
 		expired := s.isExpired(request)
 		if expired {
-			problem := cmp.Or(s.node.ExplainBlockedRecovery(s.name), newUnavailable("stream %q has no working pair of servers yet", s.name))
+			problem := cmp.Or(s.node.ExplainBlockedRecovery(s.name), s.node.ExplainDiskFaults(s.name),
+				newUnavailable("stream %q has no working pair of servers yet", s.name))
 			request.Respond(Outcome{Record: s.record, Problem: problem})
 		}
 		return expired

@@ -59,6 +59,9 @@ func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Req
 		return f.forwardRequest(writer, request, stream, nil)
 	})
 	if err != nil {
+		if number, parseErr := strconv.ParseUint(request.PathValue("number"), 10, 63); parseErr == nil && f.options.ReportFetch != nil {
+			f.options.ReportFetch(request.PathValue("stream"), number, err)
+		}
 		api.SetPlaybackHeaders(writer.Header())
 		api.WriteError(writer, err)
 	}

@@ -69,6 +69,8 @@ type Options struct {
 	Uploads         *health.Tracker
 	Logger          *slog.Logger
 	Metrics         prometheus.Registerer
+	// ReportFetch, unless nil, gets the error of each window fetch that no server has answered. It must not block.
+	ReportFetch func(stream string, number uint64, result error)
 	// Latest, unless nil, is shared by the Services of one process. Run sets it, and ffmpeg's files that wait at an earlier Service are forwarded by it.
 	Latest *atomic.Pointer[Service]
 }
