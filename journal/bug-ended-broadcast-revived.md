@@ -63,3 +63,18 @@ Each lost. No time bounds a late upload, because a client or a paused proxy may 
 **An attempt without a bound** gave each ended ID its own key in etcd. The swap that starts a broadcast required that key to be absent. On real processes, the first of 300 broadcasts then
 got 409 instead of 201, and etcd had 300 more keys. It lost, because no such key can ever be deleted. The full workload ends 720,000 broadcasts a day. At an assumed 100 bytes for a key, that fills
 etcd's 8 GiB in four months, which stops every start and failover.
+
+## The limit as part of the fault model
+
+The proof was read again for a hidden promise of availability, which had invalidated other proofs. It has three premises.
+
+| Premise | Without it |
+|---|---|
+| The state of a stream is bounded | One key holder fills etcd, as measured above |
+| Clients choose IDs freely | IDs that rise, or that the server issues, need only a high-water mark. That is another API, and would refuse every existing publisher with random IDs |
+| A stream can always start another broadcast with its key | The list could be reset by a new key, and refuse starts while it is full. That is exact, but a daily broadcaster is locked out every 256 days without any fault |
+
+The third is a promise of availability, but it holds without faults, so "answer 503" would end the product's normal use. The proof stands for the API as it is.
+
+`TestForgottenBroadcastIDStartsANewBroadcastAndReusesNoNumber` replaces the expected failure, with the same 258 broadcasts. The 256th newest ID gets 409 `broadcast-ended`. The forgotten one gets 409 `stream-busy`
+while the current broadcast uploads, and afterwards the next number with a discontinuity. Its old number stays 410.
