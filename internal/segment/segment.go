@@ -36,6 +36,7 @@ type Info struct {
 	ContentType        string
 	Size               int
 	Digest             Digest
+	Timeline
 }
 
 // Segment is a saved segment. It is read-only and shared by all of its readers.
@@ -70,6 +71,8 @@ type Proof struct {
 	NewestNumber uint64
 	// Ended is true if the broadcast ended with NewestNumber.
 	Ended bool
+	// IsFinal is true if Ended, and the stream record says that the broadcaster has not returned in time.
+	IsFinal bool
 	// ValidAt is a lower bound on this process's monotonic clock.
 	ValidAt time.Time
 }

@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/segment/segmentpb"
 )
 
 // status is a decoded replicapb.Status.
@@ -30,6 +31,7 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 		encoded.Proof = &replicapb.Proof{
 			NewestNumber: r.proof.NewestNumber,
 			Ended:        r.proof.Ended,
+			IsFinal:      r.proof.IsFinal,
 			ValidAt:      anchor.convertTime(r.getProofTime()),
 		}
 	}
@@ -86,6 +88,7 @@ func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicap
 		decoded.proof = segment.Proof{
 			NewestNumber: proof.NewestNumber,
 			Ended:        proof.Ended,
+			IsFinal:      proof.IsFinal,
 			ValidAt:      h.clock.decodeReading(proof.ValidAt, now),
 		}
 	}
@@ -109,6 +112,7 @@ func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *re
 		DurationNanoseconds: int64(sent.Duration),
 		ContentType:         []byte(sent.ContentType),
 		Digest:              sent.Digest[:],
+		Timeline:            segmentpb.EncodeTimeline(sent.Timeline),
 		ReceiverClockId:     anchor.clockID,
 		SavedAt:             anchor.convertTime(sent.SavedAt),
 	}
@@ -127,6 +131,7 @@ func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Tim
 			ContentType:        string(header.ContentType),
 			Size:               len(body),
 			Digest:             digest,
+			Timeline:           segmentpb.DecodeTimeline(header.Timeline),
 		},
 		SavedAt: h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now)),
 		Body:    body,

@@ -30,6 +30,8 @@ type Snapshot struct {
 	Segments []*segment.Segment
 	// Ended is true if the broadcast has ended and Segments ends with its last segment.
 	Ended bool
+	// IsFinal is true if Ended, and playlists have EXT-X-ENDLIST.
+	IsFinal bool
 	// EndProvenAt is, if Ended, the newest instant at which no later broadcast had saved a segment.
 	EndProvenAt time.Time
 	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
@@ -223,7 +225,7 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 		}
 	}
 	if next.Ended {
-		next.EndProvenAt = r.getProofTime()
+		next.EndProvenAt, next.IsFinal = r.getProofTime(), r.proof.IsFinal
 	}
 	if previous := r.GetSnapshot(); previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)) {
 		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())

@@ -137,9 +137,9 @@ func (r *Replica) mergeProof(proof segment.Proof, now time.Time) bool {
 	merged := r.proof
 	merged.ValidAt = timing.GetLater(merged.ValidAt, proof.ValidAt)
 	if proof.NewestNumber > merged.NewestNumber {
-		merged.NewestNumber, merged.Ended = proof.NewestNumber, proof.Ended
+		merged.NewestNumber, merged.Ended, merged.IsFinal = proof.NewestNumber, proof.Ended, proof.IsFinal
 	} else if proof.NewestNumber == merged.NewestNumber && proof.Ended {
-		merged.Ended = true
+		merged.Ended, merged.IsFinal = true, merged.IsFinal || proof.IsFinal
 	}
 	if merged == r.proof {
 		return false

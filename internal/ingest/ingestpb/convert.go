@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/segment/segmentpb"
 )
 
 // EncodeSegment returns the wire form of record.
@@ -24,6 +25,7 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		BroadcastId:        record.BroadcastID,
 		Index:              record.Index,
 		RequestId:          record.RequestID,
+		Timeline:           segmentpb.EncodeTimeline(record.Timeline),
 	}
 }
 
@@ -38,6 +40,7 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 			Duration:           time.Duration(message.GetDurationNanos()),
 			ContentType:        message.GetContentType(),
 			Size:               int(message.GetSize()),
+			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
 		},
 		Epoch:       message.GetEpoch(),
 		BroadcastID: message.GetBroadcastId(),

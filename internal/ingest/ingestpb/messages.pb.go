@@ -8,6 +8,7 @@ package ingestpb
 
 import (
 	accesspb "bitlark.example/bitlark/internal/access/accesspb"
+	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -91,6 +92,7 @@ type Segment struct {
 	BroadcastId        string                 `protobuf:"bytes,10,opt,name=broadcast_id,json=broadcastId,proto3" json:"broadcast_id,omitempty"`
 	Index              uint64                 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
 	RequestId          uint64                 `protobuf:"fixed64,12,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Timeline           *segmentpb.Timeline    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *Segment) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *Segment) GetTimeline() *segmentpb.Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
 }
 
 // StoredSegment is the metadata of an entry in the segment log.
@@ -2141,7 +2150,7 @@ var File_internal_ingest_ingestpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\"\x85\x03\n" +
+	"'internal/ingest/ingestpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xbc\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -2156,7 +2165,8 @@ const file_internal_ingest_ingestpb_messages_proto_rawDesc = "" +
 	" \x01(\tR\vbroadcastId\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\f \x01(\x06R\trequestId\"\xb7\x01\n" +
+	"request_id\x18\f \x01(\x06R\trequestId\x125\n" +
+	"\btimeline\x18\x14 \x01(\v2\x19.bitlark.segment.TimelineR\btimeline\"\xb7\x01\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\x12:\n" +
@@ -2337,74 +2347,76 @@ func file_internal_ingest_ingestpb_messages_proto_rawDescGZIP() []byte {
 var file_internal_ingest_ingestpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_ingest_ingestpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_ingest_ingestpb_messages_proto_goTypes = []any{
-	(EpochState)(0),         // 0: bitlark.ingest.EpochState
-	(*Segment)(nil),         // 1: bitlark.ingest.Segment
-	(*StoredSegment)(nil),   // 2: bitlark.ingest.StoredSegment
-	(*Checkpoint)(nil),      // 3: bitlark.ingest.Checkpoint
-	(*Message)(nil),         // 4: bitlark.ingest.Message
-	(*Ping)(nil),            // 5: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),     // 6: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),            // 7: bitlark.ingest.Pong
-	(*PairVote)(nil),        // 8: bitlark.ingest.PairVote
-	(*JumpVoteRequest)(nil), // 9: bitlark.ingest.JumpVoteRequest
-	(*JumpVote)(nil),        // 10: bitlark.ingest.JumpVote
-	(*StreamStatus)(nil),    // 11: bitlark.ingest.StreamStatus
-	(*Append)(nil),          // 12: bitlark.ingest.Append
-	(*AppendAck)(nil),       // 13: bitlark.ingest.AppendAck
-	(*Retain)(nil),          // 14: bitlark.ingest.Retain
-	(*Prepare)(nil),         // 15: bitlark.ingest.Prepare
-	(*Prepared)(nil),        // 16: bitlark.ingest.Prepared
-	(*Activate)(nil),        // 17: bitlark.ingest.Activate
-	(*TailQuery)(nil),       // 18: bitlark.ingest.TailQuery
-	(*TailReport)(nil),      // 19: bitlark.ingest.TailReport
-	(*Assignment)(nil),      // 20: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil), // 21: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),           // 22: bitlark.ingest.Fetch
-	(*Fetched)(nil),         // 23: bitlark.ingest.Fetched
-	(*LeaseRequest)(nil),    // 24: bitlark.ingest.LeaseRequest
-	(*LeaseAnswer)(nil),     // 25: bitlark.ingest.LeaseAnswer
-	nil,                     // 26: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*accesspb.Policy)(nil), // 27: bitlark.access.Policy
+	(EpochState)(0),            // 0: bitlark.ingest.EpochState
+	(*Segment)(nil),            // 1: bitlark.ingest.Segment
+	(*StoredSegment)(nil),      // 2: bitlark.ingest.StoredSegment
+	(*Checkpoint)(nil),         // 3: bitlark.ingest.Checkpoint
+	(*Message)(nil),            // 4: bitlark.ingest.Message
+	(*Ping)(nil),               // 5: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),        // 6: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),               // 7: bitlark.ingest.Pong
+	(*PairVote)(nil),           // 8: bitlark.ingest.PairVote
+	(*JumpVoteRequest)(nil),    // 9: bitlark.ingest.JumpVoteRequest
+	(*JumpVote)(nil),           // 10: bitlark.ingest.JumpVote
+	(*StreamStatus)(nil),       // 11: bitlark.ingest.StreamStatus
+	(*Append)(nil),             // 12: bitlark.ingest.Append
+	(*AppendAck)(nil),          // 13: bitlark.ingest.AppendAck
+	(*Retain)(nil),             // 14: bitlark.ingest.Retain
+	(*Prepare)(nil),            // 15: bitlark.ingest.Prepare
+	(*Prepared)(nil),           // 16: bitlark.ingest.Prepared
+	(*Activate)(nil),           // 17: bitlark.ingest.Activate
+	(*TailQuery)(nil),          // 18: bitlark.ingest.TailQuery
+	(*TailReport)(nil),         // 19: bitlark.ingest.TailReport
+	(*Assignment)(nil),         // 20: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil),    // 21: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),              // 22: bitlark.ingest.Fetch
+	(*Fetched)(nil),            // 23: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),       // 24: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),        // 25: bitlark.ingest.LeaseAnswer
+	nil,                        // 26: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil), // 27: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),    // 28: bitlark.access.Policy
 }
 var file_internal_ingest_ingestpb_messages_proto_depIdxs = []int32{
-	1,  // 0: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
-	3,  // 1: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
-	5,  // 2: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
-	7,  // 3: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
-	12, // 4: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
-	13, // 5: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
-	14, // 6: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
-	15, // 7: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
-	16, // 8: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
-	17, // 9: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	18, // 10: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
-	19, // 11: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	22, // 12: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	23, // 13: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	20, // 14: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
-	21, // 15: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	9,  // 16: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
-	10, // 17: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
-	24, // 18: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
-	25, // 19: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
-	6,  // 20: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	6,  // 21: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
-	11, // 22: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	8,  // 23: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
-	0,  // 24: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 25: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 26: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 27: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 28: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 29: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	24, // 30: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
-	26, // 31: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
-	27, // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
+	1,  // 1: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
+	3,  // 2: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
+	5,  // 3: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
+	7,  // 4: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
+	12, // 5: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
+	13, // 6: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
+	14, // 7: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
+	15, // 8: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
+	16, // 9: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
+	17, // 10: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
+	18, // 11: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	19, // 12: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
+	22, // 13: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	23, // 14: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	20, // 15: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	21, // 16: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	9,  // 17: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
+	10, // 18: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
+	24, // 19: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
+	25, // 20: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
+	6,  // 21: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	6,  // 22: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	11, // 23: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	8,  // 24: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 25: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 26: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 27: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 28: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 29: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 30: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	24, // 31: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	26, // 32: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	28, // 33: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_messages_proto_init() }

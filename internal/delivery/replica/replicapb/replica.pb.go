@@ -8,6 +8,7 @@ package replicapb
 
 import (
 	accesspb "bitlark.example/bitlark/internal/access/accesspb"
+	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -714,6 +715,7 @@ type Proof struct {
 	Ended        bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A lower bound on the receiver's clock.
 	ValidAt       int64 `protobuf:"zigzag64,3,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`
+	IsFinal       bool  `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *Proof) GetValidAt() int64 {
 		return x.ValidAt
 	}
 	return 0
+}
+
+func (x *Proof) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 type Route struct {
@@ -869,7 +878,8 @@ type Segment struct {
 	Digest          []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	ReceiverClockId uint64 `protobuf:"fixed64,9,opt,name=receiver_clock_id,json=receiverClockId,proto3" json:"receiver_clock_id,omitempty"`
 	// A lower bound on the receiver's clock.
-	SavedAt       int64 `protobuf:"zigzag64,10,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	SavedAt       int64               `protobuf:"zigzag64,10,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	Timeline      *segmentpb.Timeline `protobuf:"bytes,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,11 +984,18 @@ func (x *Segment) GetSavedAt() int64 {
 	return 0
 }
 
+func (x *Segment) GetTimeline() *segmentpb.Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
 var File_internal_delivery_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\x1a%internal/access/accesspb/policy.proto\"\xf1\x01\n" +
+	"1internal/delivery/replica/replicapb/replica.proto\x12\x0fbitlark.replica\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xf1\x01\n" +
 	"\x05Batch\x12&\n" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
@@ -1024,11 +1041,13 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bTakedown\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
-	"lastNumber\"]\n" +
+	"lastNumber\"x\n" +
 	"\x05Proof\x12#\n" +
 	"\rnewest_number\x18\x01 \x01(\x04R\fnewestNumber\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x19\n" +
-	"\bvalid_at\x18\x03 \x01(\x12R\avalidAt\"\x9e\x01\n" +
+	"\bvalid_at\x18\x03 \x01(\x12R\avalidAt\x12\x19\n" +
+	"\bis_final\x18\n" +
+	" \x01(\bR\aisFinal\"\x9e\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1036,7 +1055,7 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vbitrate_bps\x18\x04 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x1c\n" +
-	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xee\x02\n" +
+	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xa5\x03\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1048,7 +1067,8 @@ const file_internal_delivery_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12*\n" +
 	"\x11receiver_clock_id\x18\t \x01(\x06R\x0freceiverClockId\x12\x19\n" +
 	"\bsaved_at\x18\n" +
-	" \x01(\x12R\asavedAtB=Z;bitlark.example/bitlark/internal/delivery/replica/replicapbb\x06proto3"
+	" \x01(\x12R\asavedAt\x125\n" +
+	"\btimeline\x18\v \x01(\v2\x19.bitlark.segment.TimelineR\btimelineB=Z;bitlark.example/bitlark/internal/delivery/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_delivery_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1064,18 +1084,19 @@ func file_internal_delivery_replica_replicapb_replica_proto_rawDescGZIP() []byte
 
 var file_internal_delivery_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_delivery_replica_replicapb_replica_proto_goTypes = []any{
-	(*Batch)(nil),           // 0: bitlark.replica.Batch
-	(*Control)(nil),         // 1: bitlark.replica.Control
-	(*NewestQuery)(nil),     // 2: bitlark.replica.NewestQuery
-	(*NewestAnswer)(nil),    // 3: bitlark.replica.NewestAnswer
-	(*Relay)(nil),           // 4: bitlark.replica.Relay
-	(*Status)(nil),          // 5: bitlark.replica.Status
-	(*Lease)(nil),           // 6: bitlark.replica.Lease
-	(*Takedown)(nil),        // 7: bitlark.replica.Takedown
-	(*Proof)(nil),           // 8: bitlark.replica.Proof
-	(*Route)(nil),           // 9: bitlark.replica.Route
-	(*Segment)(nil),         // 10: bitlark.replica.Segment
-	(*accesspb.Policy)(nil), // 11: bitlark.access.Policy
+	(*Batch)(nil),              // 0: bitlark.replica.Batch
+	(*Control)(nil),            // 1: bitlark.replica.Control
+	(*NewestQuery)(nil),        // 2: bitlark.replica.NewestQuery
+	(*NewestAnswer)(nil),       // 3: bitlark.replica.NewestAnswer
+	(*Relay)(nil),              // 4: bitlark.replica.Relay
+	(*Status)(nil),             // 5: bitlark.replica.Status
+	(*Lease)(nil),              // 6: bitlark.replica.Lease
+	(*Takedown)(nil),           // 7: bitlark.replica.Takedown
+	(*Proof)(nil),              // 8: bitlark.replica.Proof
+	(*Route)(nil),              // 9: bitlark.replica.Route
+	(*Segment)(nil),            // 10: bitlark.replica.Segment
+	(*accesspb.Policy)(nil),    // 11: bitlark.access.Policy
+	(*segmentpb.Timeline)(nil), // 12: bitlark.segment.Timeline
 }
 var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
@@ -1090,11 +1111,12 @@ var file_internal_delivery_replica_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
 	6,  // 10: bitlark.replica.Status.lease:type_name -> bitlark.replica.Lease
 	11, // 11: bitlark.replica.Lease.policy:type_name -> bitlark.access.Policy
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 12: bitlark.replica.Segment.timeline:type_name -> bitlark.segment.Timeline
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_delivery_replica_replicapb_replica_proto_init() }
