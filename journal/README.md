@@ -1,0 +1,285 @@
+# Journal
+
+Each entry has a problem, the options with their numbers, and what failed. It describes the code of its time; the [manual](../README.md#documentation)
+describes the present. `go test ./test/docs -update` generates this index.
+
+## Decisions
+
+- [address-share](address-share.md): The share of one client address
+- [admission-budgets](admission-budgets.md): Admission budgets
+- [announced-raids](announced-raids.md): Announced raids
+- [background-bandwidth](background-bandwidth.md): Bandwidth for window fetches and repair
+- [background-cost](background-cost.md): What a server costs without viewers
+- [backlog-after-faults](backlog-after-faults.md): A backlog after a fault
+- [baseline](baseline.md): Baseline
+- [burst-pacing](burst-pacing.md): Leaving room for copies during a live burst
+- [busy-streams](busy-streams.md): When a stream is busy
+- [checker-review](checker-review.md): Independent review of the checkers and the changed fault tests
+- [client-failover](client-failover.md): Failover in the Go client
+- [cluster-privacy](cluster-privacy.md): Privacy belongs to the cluster
+- [corrected-promises](corrected-promises.md): Checking the corrected promises
+- [cpu-admission](cpu-admission.md): CPU admission without memory
+- [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage
+- [cpu-queue](cpu-queue.md): One CPU queue, and the limit of a shortage
+- [delivery-cost](delivery-cost.md): The cost of one delivery
+- [delivery-rules](delivery-rules.md): Delivery in six rules
+- [directory-at-full-scale](directory-at-full-scale.md): A directory node at full scale
+- [displaced-priority](displaced-priority.md): Displaced viewers outrank new ones on a full fleet
+- [egress-scheduler](egress-scheduler.md): Egress scheduler
+- [etcd-access](etcd-access.md): How nodes use etcd
+- [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
+- [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
+- [failure-domains](failure-domains.md): Quorums count failure domains
+- [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
+- [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
+- [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
+- [first-copy](first-copy.md): The first copy into a region
+- [handshake-admission](handshake-admission.md): Handshake admission
+- [history-summaries](history-summaries.md): Checking the promises without storing the history
+- [hls-playback](hls-playback.md): HLS for unmodified players
+- [hosting-rule](hosting-rule.md): Host or redirect: the decision at an entry server
+- [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
+- [independent-check](independent-check.md): An independent check of the promises
+- [ingest-throughput](ingest-throughput.md): Ingest throughput
+- [known-violations-of-61c0118](known-violations-of-61c0118.md): The numbered violations of 61c0118
+- [lab-over-tls](lab-over-tls.md): Measuring joins over TLS
+- [late-reports](late-reports.md): Late reports are no evidence of missing capacity
+- [late-saves](late-saves.md): Saves on an oversubscribed link
+- [link-emulation](link-emulation.md): Link emulation
+- [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
+- [load-generator](load-generator.md): The load generator
+- [long-polls](long-polls.md): One long poll for each segment, or one streamed response
+- [mass-resume](mass-resume.md): A mass resume on busy cores
+- [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
+- [operator-reports](operator-reports.md): Faults that operators of other servers have reported
+- [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets
+- [ownership-protocol](ownership-protocol.md): Ownership protocol
+- [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
+- [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
+- [peer-transport](peer-transport.md): Connections between nodes
+- [placement-policy](placement-policy.md): Placement: what gets a raid to the join floor
+- [plain-write-path](plain-write-path.md): Plain write path
+- [platforms](platforms.md): What other platforms do, and what Bitlark takes from them
+- [prompt-saves](prompt-saves.md): A save never waits for a viewer
+- [proof-clocks](proof-clocks.md): The age of a pushed freshness proof
+- [proof-that-a-pair-has-stopped](proof-that-a-pair-has-stopped.md): No server is presumed dead
+- [public-lookups](public-lookups.md): Public lookups
+- [raid-comparison](raid-comparison.md): What the raid figure is compared with
+- [raid-tails](raid-tails.md): The raid's tail on real processes
+- [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP
+- [region-evacuation](region-evacuation.md): Evacuating a cut-off region
+- [release-details](release-details.md): What the releases up to 0.6.0 changed, and what each fix cost
+- [remaining-violations](remaining-violations.md): The last violations of the independent check
+- [replica-sources](replica-sources.md): When a replica changes its source
+- [restart-numbering](restart-numbering.md): Numbering after both holders restart
+- [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
+- [retry-budget](retry-budget.md): The viewer's retry budget
+- [routing-credits](routing-credits.md): Weighted random routing against slot credits
+- [save-backpressure](save-backpressure.md): Saves wait for viewers
+- [scale-runs](scale-runs.md): Climbing to full scale
+- [segment-log](segment-log.md): Segment log
+- [signed-playback](signed-playback.md): Signed playback URLs
+- [simulator-design](simulator-design.md): How the simulator reaches full scale
+- [slow-partners](slow-partners.md): A slow partner is not a failed one
+- [slow-viewers](slow-viewers.md): Keeping the 6 s promise on a slow link
+- [small-servers](small-servers.md): Raids on small servers
+- [small-stream-replicas](small-stream-replicas.md): A local replica for every small stream, against a nearby holder
+- [spill](spill.md): Spill and displacement across regions
+- [stock-viewer-links](stock-viewer-links.md): The link of a stock viewer, across failures
+- [stream-health](stream-health.md): The stream list and upload health
+- [suspended-machines](suspended-machines.md): Suspended machines
+- [takedown](takedown.md): Takedown
+- [takeover-waits-for-receipt](takeover-waits-for-receipt.md): A takeover's tail waits for the backup's receipt
+- [tls-write-path](tls-write-path.md): TLS write path
+- [token-replay](token-replay.md): One token, one slot
+- [two-regions](two-regions.md): Two regions
+- [upload-memory](upload-memory.md): Upload memory
+- [upload-observers](upload-observers.md): Recognizing an upload whose holders are both gone
+- [upload-progress](upload-progress.md): When the publisher gives an upload up
+- [viewer-deadlines](viewer-deadlines.md): Resuming before the deadline
+- [viewer-retry-policy](viewer-retry-policy.md): One retry policy for the viewer
+- [watch-page](watch-page.md): The watch page's first frame, raids and position
+
+## Bugs
+
+- [bug-admission-hold-in-partition](bug-admission-hold-in-partition.md): A partition lets new viewers pass displaced ones (partly open)
+- [bug-backlog-newest-late](bug-backlog-newest-late.md): The newest segment of a backlog was late (partly open)
+- [bug-batch-exceeds-request-size](bug-batch-exceeds-request-size.md): Large stream records could fail a whole batch of etcd writes
+- [bug-both-copies-on-one-host](bug-both-copies-on-one-host.md): Both copies stayed on one host
+- [bug-broadcast-stops-without-etcd](bug-broadcast-stops-without-etcd.md): A running broadcast stopped without etcd
+- [bug-canceled-raid-followed](bug-canceled-raid-followed.md): A takedown started its raid, and the Go viewer followed canceled raids
+- [bug-canceled-upload-saved](bug-canceled-upload-saved.md): A canceled upload was saved without `ErrOutcomeUnknown`
+- [bug-checker-excuses](bug-checker-excuses.md): The checkers excused more than the promises do
+- [bug-chromium-stops-after-backlog](bug-chromium-stops-after-backlog.md): Chromium's own player stopped after a broadcaster's silence (partly open)
+- [bug-clock-step-skips](bug-clock-step-skips.md): A forward clock step skipped segments or dropped a viewer (partly open)
+- [bug-competitor-at-failover](bug-competitor-at-failover.md): A competitor replaced a broadcast when the owner paused
+- [bug-copies-outside-restored-record](bug-copies-outside-restored-record.md): Copies from before a restore were not repaired once their record was usable
+- [bug-cpu-shortage](bug-cpu-shortage.md): A server that lacks CPU time delivers late
+- [bug-current-key-refused-after-restore](bug-current-key-refused-after-restore.md): The current key got 401 while a restore awaited servers
+- [bug-cut-off-servers-serve-takedown](bug-cut-off-servers-serve-takedown.md): Servers that were cut off together kept serving a stream after its takedown
+- [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
+- [bug-diverged-etcd-members](bug-diverged-etcd-members.md): etcd members with different histories served as one cluster
+- [bug-documents-contradict-product](bug-documents-contradict-product.md): The documents contradicted the product
+- [bug-drain-ends-players-of-long-segments](bug-drain-ends-players-of-long-segments.md): A drain did not wait for players of long segments
+- [bug-drain-guards](bug-drain-guards.md): Concurrent drains, an idle viewer, a duplicate id and an unpublished drain
+- [bug-drain-leaves-only-copy](bug-drain-leaves-only-copy.md): A drain reported success while the server had the only copy
+- [bug-drain-waits-for-taken-down-segments](bug-drain-waits-for-taken-down-segments.md): Taken-down segments blocked a drain while a restore awaited any server
+- [bug-election-extends-restore-wait](bug-election-extends-restore-wait.md): Each election in etcd restarted the wait after a restore
+- [bug-ended-broadcast-revived](bug-ended-broadcast-revived.md): An ended broadcast was live again
+- [bug-ended-playlist-blocks-reload](bug-ended-playlist-blocks-reload.md): A blocking reload waited for a playlist that had ended
+- [bug-ended-reload-times-out](bug-ended-reload-times-out.md): Blocking reloads timed out at the end of a broadcast
+- [bug-endlist-after-holder-restart](bug-endlist-after-holder-restart.md): A restarted holder ends a playlist too early
+- [bug-endlist-at-restart](bug-endlist-at-restart.md): An encoder's return stopped HLS players
+- [bug-endlist-withdrawn](bug-endlist-withdrawn.md): A playlist lost its EXT-X-ENDLIST after the restart of both holders
+- [bug-entry-list-of-full-fleet](bug-entry-list-of-full-fleet.md): The entry list of a full fleet shrinks to one server
+- [bug-etcd-member-stalls](bug-etcd-member-stalls.md): An etcd member stayed out of the quorum long after its partition had healed
+- [bug-etcd-remedies-fail](bug-etcd-remedies-fail.md): The manual's remedies for etcd fenced the right volume, or hung
+- [bug-etcd-split-votes](bug-etcd-split-votes.md): Split votes prolong etcd's election (open)
+- [bug-expired-segments-repaired](bug-expired-segments-repaired.md): After both holders had restarted, expired segments counted as missing
+- [bug-failed-sync-counted-as-copy](bug-failed-sync-counted-as-copy.md): A record whose sync had failed counted as a copy
+- [bug-false-answers-without-credit](bug-false-answers-without-credit.md): A viewer without repeat credit got a false 410 or 204
+- [bug-fetch-answer-after-its-bound](bug-fetch-answer-after-its-bound.md): A fetch's 503 came just after the documented 2.5 s
+- [bug-fetch-starved-by-repair](bug-fetch-starved-by-repair.md): After one crash, a fetch got 503 until its segment had expired
+- [bug-fetches-delay-repair-of-ended-streams](bug-fetches-delay-repair-of-ended-streams.md): Window fetches delayed a repair that included ended streams
+- [bug-fetches-expire-in-repair-of-many-streams](bug-fetches-expire-in-repair-of-many-streams.md): Fetches expire during the repair of many live streams (open)
+- [bug-fetches-on-small-links](bug-fetches-on-small-links.md): Unanswered fetches on links of 2 Mbit/s
+- [bug-ffmpeg-blocked-server](bug-ffmpeg-blocked-server.md): Named ffmpeg runs lost files if they restarted during a server's fault
+- [bug-ffmpeg-directory-pause](bug-ffmpeg-directory-pause.md): A paused directory node lost or mixed ffmpeg's files
+- [bug-ffmpeg-distant-etcd](bug-ffmpeg-distant-etcd.md): ffmpeg lost the first files of each run far from etcd's leader
+- [bug-ffmpeg-fast-runs](bug-ffmpeg-fast-runs.md): Fast ffmpeg runs lost files
+- [bug-ffmpeg-fragment-predates-own-run](bug-ffmpeg-fragment-predates-own-run.md): An unnamed fMP4 run's own fragments got 409 after a clock step or a stall
+- [bug-ffmpeg-late-named-file](bug-ffmpeg-late-named-file.md): A very late file stopped a named ffmpeg run
+- [bug-ffmpeg-recent-input](bug-ffmpeg-recent-input.md): An unnamed restart got a killed run's section
+- [bug-ffmpeg-record-after-restore](bug-ffmpeg-record-after-restore.md): After a restore, an unnamed fMP4 run got an older run's section
+- [bug-ffmpeg-restart-behind-paused-proxy](bug-ffmpeg-restart-behind-paused-proxy.md): An unnamed fMP4 run that restarted behind a paused proxy got the killed run's section, or was rejected
+- [bug-ffmpeg-restart-during-fence](bug-ffmpeg-restart-during-fence.md): An unnamed restart during a fence continued the killed run without a discontinuity
+- [bug-ffmpeg-runs](bug-ffmpeg-runs.md): Late ffmpeg files restarted or ended a broadcast
+- [bug-ffmpeg-section-displaced-by-unverified-uploads](bug-ffmpeg-section-displaced-by-unverified-uploads.md): Uploads with unchecked keys displaced a waiting init.mp4
+- [bug-ffmpeg-section-lost-at-restore](bug-ffmpeg-section-lost-at-restore.md): An fMP4 run that started during a fence saved nothing after the restore
+- [bug-ffmpeg-two-encoders](bug-ffmpeg-two-encoders.md): Two ffmpeg processes with one key took each other's place
+- [bug-ffmpeg-waiting-fragment](bug-ffmpeg-waiting-fragment.md): Waiting fragments of a killed fMP4 run were saved in the next run
+- [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then
+- [bug-flaky-stock-viewer-check](bug-flaky-stock-viewer-check.md): The check of stock viewers ignored a valid marker
+- [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
+- [bug-foreign-input](bug-foreign-input.md): `bitlark publish` exited 0 after input that is not MPEG-TS
+- [bug-former-holders-forgotten](bug-former-holders-forgotten.md): Intact copies were forgotten after eight changes of holder
+- [bug-full-backup-never-expires](bug-full-backup-never-expires.md): A full backup never expired its window
+- [bug-full-region-holds-another](bug-full-region-holds-another.md): One full server stopped the joins of an idle region
+- [bug-health-calls-live-stream-offline](bug-health-calls-live-stream-offline.md): Health called a running broadcast offline
+- [bug-health-omits-silent-nodes](bug-health-omits-silent-nodes.md): A stream's health omitted silent nodes without saying so
+- [bug-hls-playlist-continuity](bug-hls-playlist-continuity.md): HLS playlists skipped saved segments, moved back or shrank
+- [bug-hls-redirect-cycles](bug-hls-redirect-cycles.md): HLS players were redirected in cycles
+- [bug-hls-waits-lose-slot](bug-hls-waits-lose-slot.md): An HLS player lost its slot while the server made it wait
+- [bug-holder-restart-during-fence](bug-holder-restart-during-fence.md): A holder that restarts during a fence stops its broadcasts
+- [bug-holders-one-epoch-behind-backup](bug-holders-one-epoch-behind-backup.md): After a restore, retries got 409 if the holders had crashed while ending the broadcast
+- [bug-idle-broadcast-stays-live](bug-idle-broadcast-stays-live.md): A stream stayed live without a publisher
+- [bug-join-gets-previous-segment](bug-join-gets-previous-segment.md): A join could get the previous segment
+- [bug-jump-discontinuity](bug-jump-discontinuity.md): A jump of the numbers had no HLS discontinuity
+- [bug-key-not-cached](bug-key-not-cached.md): Running broadcasts stopped for lack of a cached key
+- [bug-key-write-back-delays-broadcasts](bug-key-write-back-delays-broadcasts.md): Running broadcasts waited for a check of every retained key after a restore
+- [bug-keys-wrong-after-late-start](bug-keys-wrong-after-late-start.md): Keys were wrong at first if servers started over 315 s after a restore
+- [bug-late-fence](bug-late-fence.md): Nodes with empty disks trusted a wiped etcd, and reused number 1
+- [bug-late-joiner-follows-raid](bug-late-joiner-follows-raid.md): A viewer that joined after a raid's instant was sent to its target
+- [bug-late-repair-on-full-fleet](bug-late-repair-on-full-fleet.md): On a full fleet, two disk losses 65 s apart lost acknowledged segments
+- [bug-late-resume](bug-late-resume.md): The Go viewer can resume late (partly open)
+- [bug-late-writes](bug-late-writes.md): Late copies of writes undid restores, takedowns and cancellations
+- [bug-leave-resets-credit](bug-leave-resets-credit.md): A leave reset the limits of a token
+- [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
+- [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
+- [bug-media-parser-cost](bug-media-parser-cost.md): A small upload exhausted a server's memory or a core
+- [bug-metadata-exit-status](bug-metadata-exit-status.md): A metadata node sometimes exited with 1 after SIGTERM
+- [bug-missed-takedown-after-etcd-loss](bug-missed-takedown-after-etcd-loss.md): A holder served a missed takedown after a loss of etcd's data
+- [bug-move-looks-like-growth](bug-move-looks-like-growth.md): A moving viewer made an audience look as if it grew
+- [bug-moves-lengthen-redirect-chain](bug-moves-lengthen-redirect-chain.md): Each move added a redirect, and VLC stopped at the third
+- [bug-nginx-excludes-running-nodes](bug-nginx-excludes-running-nodes.md): nginx excluded all running directory nodes for 10 s
+- [bug-nginx-logs-credentials](bug-nginx-logs-credentials.md): The shipped nginx settings logged tokens and signatures
+- [bug-no-upload-urls-after-restore](bug-no-upload-urls-after-restore.md): An acknowledgement just after a restore had no upload URLs
+- [bug-node-cut-off-from-holders](bug-node-cut-off-from-holders.md): A node that is cut off from both holders saves no upload
+- [bug-old-takedown-ends-live-stream](bug-old-takedown-ends-live-stream.md): An old takedown told viewers that a running broadcast had ended
+- [bug-outdated-holder-ends-broadcast](bug-outdated-holder-ends-broadcast.md): After a restore, a server that had long been stopped ended running broadcasts
+- [bug-outdated-initial-cluster](bug-outdated-initial-cluster.md): Two of five etcd members started a cluster of their own
+- [bug-outdated-record-after-restore](bug-outdated-record-after-restore.md): After a restore, a crashed former owner's record won
+- [bug-owner-gets-no-large-packets](bug-owner-gets-no-large-packets.md): An owner whose large packets were dropped kept its stream
+- [bug-owner-without-etcd](bug-owner-without-etcd.md): An owner without etcd blocked the next broadcast
+- [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
+- [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
+- [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
+- [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
+- [bug-proxy-keeps-cut-off-node](bug-proxy-keeps-cut-off-node.md): A proxy kept sending ffmpeg's files to a directory node that was cut off
+- [bug-pruning-hides-rollback](bug-pruning-hides-rollback.md): Pruning the writer keys could hide a rollback of etcd
+- [bug-quorum-returns-late](bug-quorum-returns-late.md): etcd's quorum returned 5 s late if a member started just after the leader's crash
+- [bug-raid-to-unavailable-target](bug-raid-to-unavailable-target.md): Followers left a healthy source for a target that could not be served
+- [bug-rate-limit-reset](bug-rate-limit-reset.md): A new broadcast ID reset the rate limit
+- [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
+- [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
+- [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
+- [bug-removal-of-moved-server](bug-removal-of-moved-server.md): `bitlark remove` accepted a running server that had moved since the backup
+- [bug-removal-of-running-awaited-server](bug-removal-of-running-awaited-server.md): `bitlark remove` accepted a running server after a restore
+- [bug-repair-gives-new-server-taken-down-window](bug-repair-gives-new-server-taken-down-window.md): A new server served a taken-down window after a restore
+- [bug-repair-of-a-full-link](bug-repair-of-a-full-link.md): A window that needs 50 to 54 s of the link was not repaired in 60 s
+- [bug-repair-of-short-segments](bug-repair-of-short-segments.md): The repair of short segments from a distant source took over 60 s
+- [bug-repair-resends-long-segments](bug-repair-resends-long-segments.md): The repair of long segments discarded what arrived, and asked again
+- [bug-replaced-servers-lose-revocations](bug-replaced-servers-lose-revocations.md): A restore revived revoked keys after all servers were replaced
+- [bug-replacement-gives-two-owners](bug-replacement-gives-two-owners.md): A replacement with the id of a cut-off holder gave a stream two owners
+- [bug-replica-start-and-copy-limits](bug-replica-start-and-copy-limits.md): Copies beyond a source's capacity, and joins without directory nodes
+- [bug-restart-gives-slots-to-new-viewers](bug-restart-gives-slots-to-new-viewers.md): A restart of all nodes gave admitted viewers' slots to new ones
+- [bug-restore-cuts-off-key-write-back](bug-restore-cuts-off-key-write-back.md): A restore cut off the write-back of keys and takedowns
+- [bug-restore-drops-tail](bug-restore-drops-tail.md): A restore dropped the newest segment, and its retry got a second number
+- [bug-restore-freezes-watch-page](bug-restore-freezes-watch-page.md): The jump of a restore froze the watch page
+- [bug-restore-ignores-awaited-servers](bug-restore-ignores-awaited-servers.md): A restore's wait for its servers ended too early or was ignored
+- [bug-restore-rereads-files](bug-restore-rereads-files.md): A restore made nodes load the certificate that they had rejected
+- [bug-restore-revives-keys](bug-restore-revives-keys.md): A restore revived revoked keys and rejected current ones
+- [bug-restore-wait-never-ends-before-upgrade](bug-restore-wait-never-ends-before-upgrade.md): The wait after a restore never ended with servers of 074a7c2
+- [bug-retry-around-a-restore](bug-retry-around-a-restore.md): A retry got a second number or 409 around a restore
+- [bug-retry-expires-early](bug-retry-expires-early.md): After a restart, a retried upload expired 265 s after its first acknowledgement
+- [bug-retry-rejected-without-observers](bug-retry-rejected-without-observers.md): The retry of a saved upload got 409 after a jump
+- [bug-revocation-acknowledged-before-sync](bug-revocation-acknowledged-before-sync.md): A takedown or a new key was acknowledged before any server had it on disk
+- [bug-revocation-behind-rejecting-firewall](bug-revocation-behind-rejecting-firewall.md): A revoked key saves behind a rejecting firewall
+- [bug-revoked-key-saves](bug-revoked-key-saves.md): A revoked key kept saving at an owner without etcd
+- [bug-revoked-keys-save-after-restore](bug-revoked-keys-save-after-restore.md): Revoked keys saved segments if the servers started after a restore
+- [bug-rewind-after-holder-restart](bug-rewind-after-holder-restart.md): After a holder's restart, rewind playlists listed expired segments and moved back
+- [bug-rollback-revives-raid](bug-rollback-revives-raid.md): A canceled raid returned with an old copy of etcd
+- [bug-running-server-removed](bug-running-server-removed.md): `bitlark remove` removed a running server
+- [bug-second-restore-revokes-old-key](bug-second-restore-revokes-old-key.md): A second restore revokes a valid key of 074a7c2
+- [bug-second-start-skips-takedown-recovery](bug-second-start-skips-takedown-recovery.md): A second start skipped the takedown recovery
+- [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
+- [bug-short-calls-lose-bodies](bug-short-calls-lose-bodies.md): A Go viewer with short calls got no segment
+- [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
+- [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
+- [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
+- [bug-stalled-disk-and-slow-backup](bug-stalled-disk-and-slow-backup.md): A stalled disk hung fetches, and a slow backup cost uploads
+- [bug-stalled-disk-blocks-exit](bug-stalled-disk-blocks-exit.md): A server with a stalled disk did not exit
+- [bug-stalled-fetches-block-window](bug-stalled-fetches-block-window.md): One client that did not read its responses blocked every window fetch of a server
+- [bug-state-file-bit-flip](bug-state-file-bit-flip.md): One flipped bit in a state file fenced the whole cluster
+- [bug-stock-client-limits](bug-stock-client-limits.md): Stock clients get late or wrong outcomes (partly open)
+- [bug-stored-takedown-keeps-key](bug-stored-takedown-keeps-key.md): A restore revived the key of a takedown that every server had on disk
+- [bug-stream-list-incomplete-after-restore](bug-stream-list-incomplete-after-restore.md): The stream list omitted live streams after a loss of etcd's data
+- [bug-switch-gives-up-slot](bug-switch-gives-up-slot.md): A switch, raid or move gave up the slot before it had succeeded
+- [bug-takedown-after-restore](bug-takedown-after-restore.md): A takedown just after a restore left the window
+- [bug-takedown-forgets-ended-broadcast](bug-takedown-forgets-ended-broadcast.md): A takedown around a restore forgot an ended broadcast
+- [bug-takedown-plays-without-etcd](bug-takedown-plays-without-etcd.md): A replica without etcd kept delivering a taken-down stream
+- [bug-takedown-poll-never-ends](bug-takedown-poll-never-ends.md): A distant server stayed `recovering` although all servers ran
+- [bug-target-duration-falls](bug-target-duration-falls.md): An HLS session's target duration can fall after a crash (partly open)
+- [bug-timeouts-far-from-etcd](bug-timeouts-far-from-etcd.md): Takedowns and joins of offline streams kept getting 503 far from etcd
+- [bug-token-holds-several-slots](bug-token-holds-several-slots.md): One token held several slots, and an expired one kept its rank
+- [bug-token-loses-rank-at-restore](bug-token-loses-rank-at-restore.md): Stock viewers that had waited for over 30 s lost their priority at a restore
+- [bug-transient-read-error](bug-transient-read-error.md): A read error of 3 s deleted the only copy of a window
+- [bug-two-owners-in-a-partition](bug-two-owners-in-a-partition.md): A partition gave a stream two owners
+- [bug-unclean-admin-path](bug-unclean-admin-path.md): `DELETE /v1/admin/streams//raid` took down the stream `raid`
+- [bug-unknown-region](bug-unknown-region.md): An unknown region blocked a drain and passed the admission hold
+- [bug-untraced-observations](bug-untraced-observations.md): Faults that were seen and never traced
+- [bug-untrue-admin-answers](bug-untrue-admin-answers.md): Three admin answers were untrue
+- [bug-unusable-certificates](bug-unusable-certificates.md): Unusable certificates were taken into use, and got redirects
+- [bug-viewer-misses-discontinuity](bug-viewer-misses-discontinuity.md): The Go viewer delivered a gap or another channel without a marker
+- [bug-viewers-sent-to-recovering-server](bug-viewers-sent-to-recovering-server.md): Viewers were sent to a server that refused all playback
+- [bug-watch-ignores-signals](bug-watch-ignores-signals.md): `bitlark watch -o -` ignored signals while its reader was paused
+- [bug-watch-page-freezes-at-offset-restart](bug-watch-page-freezes-at-offset-restart.md): The watch page froze for 3 s at some fMP4 restarts
+- [bug-watch-page-replays-previous-broadcast](bug-watch-page-replays-previous-broadcast.md): The watch page replayed the previous broadcast's last segment
+- [bug-watch-page-seeks-back](bug-watch-page-seeks-back.md): The watch page replayed video at the end of a broadcast
+- [bug-watch-page-skips-first-fmp4-segment](bug-watch-page-skips-first-fmp4-segment.md): The watch page omitted the first segment of a restarted fMP4 broadcast
+- [bug-watch-page-stays-behind](bug-watch-page-stays-behind.md): The watch page stayed behind after a segment of 24 s or more
+- [bug-watch-page-waits-while-offline](bug-watch-page-waits-while-offline.md): The watch page stayed at "Buffering" if the browser reported offline
+- [bug-watch-page](bug-watch-page.md): The watch page and the dashboard
+- [bug-wiped-witness-closes-range](bug-wiped-witness-closes-range.md): A wiped witness that restarted once more closed an unresolved range
+- [bug-write-back-never-ends](bug-write-back-never-ends.md): After a restore, a server far from etcd's leader never started its ingest
+- [bug-wrong-offline-statuses](bug-wrong-offline-statuses.md): `no-capacity` for an unknown stream, and 404 for a taken-down one
