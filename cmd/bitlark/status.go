@@ -40,16 +40,16 @@ func (c *StatusCommand) Run(ctx context.Context) error {
 
 func printStatusTables(status client.ClusterStatus) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0) // A line without a tab ends a table.
-	fmt.Fprintln(table, "SERVER\tREGION\tSTATE\tVIEWERS\tLOAD\tMBIT/S\tREPLICAS\tHELD\tUNREPAIRED\tREFUSALS\tGAPS\tFAILOVERS\tMEAN LAG")
+	fmt.Fprintln(table, "SERVER\tREGION\tSTATE\tVIEWERS\tLOAD\tMBIT/S\tREPLICAS\tHELD\tUNREPAIRED\tREFUSALS\tGAPS\tFAILOVERS\tMEAN LAG\tFAILURE DOMAIN")
 	for _, region := range status.Regions {
 		for _, server := range region.Servers {
 			lag := "-"
 			if server.DeliveryTotal > 0 {
 				lag = fmt.Sprintf("%.0f ms", 1000*server.LagSecondsTotal/float64(server.DeliveryTotal))
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%.0f%%\t%.6g\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", server.ID, region.Name, server.State,
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%.0f%%\t%.6g\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", server.ID, region.Name, server.State,
 				server.ViewerCount, 100*float64(server.ReservedBps)/float64(server.CapacityBps), float64(server.CapacityBps)/1e6,
-				server.ReplicaCount, server.HeldStreamCount, server.UnrepairedCount, server.RefusalTotal, server.GapTotal, server.FailoverTotal, lag)
+				server.ReplicaCount, server.HeldStreamCount, server.UnrepairedCount, server.RefusalTotal, server.GapTotal, server.FailoverTotal, lag, server.FailureDomain)
 		}
 	}
 	fmt.Fprintln(table, "\nDIRECTORY\tREGION\tSTATE\tLOOKUPS\tSPILLS\tREFUSALS")

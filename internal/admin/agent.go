@@ -56,6 +56,7 @@ type Server interface {
 func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracker, metrics prometheus.Gatherer) http.Handler {
 	getStatus := func(*http.Request) (api.ServerStatus, error) {
 		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
+		status.FailureDomain = self.GetFailureDomain()
 		status.Warnings = server.ListWarnings()
 		return status, readServerMetrics(metrics, &status)
 	}

@@ -149,7 +149,7 @@ func (s *Service) pollServer(ctx context.Context, member cluster.Member) api.Ser
 			return status
 		}
 	}
-	return api.ServerStatus{ID: string(member.ID), State: getSilentState(member), CapacityBps: member.CapacityBps}
+	return api.ServerStatus{ID: string(member.ID), State: getSilentState(member), CapacityBps: member.CapacityBps, FailureDomain: member.GetFailureDomain()}
 }
 
 func (s *Service) pollDirectory(ctx context.Context, member cluster.Member) api.DirectoryStatus {

@@ -58,6 +58,8 @@ type ServerStatus struct {
 	ID          string    `json:"id"`
 	State       NodeState `json:"state"`
 	CapacityBps int64     `json:"capacity_bps"`
+	// FailureDomain is the setting failure-domain, or its default.
+	FailureDomain string `json:"failure_domain"`
 	// ReservedBps is reserved for viewers and for copies to other servers.
 	ReservedBps  int64 `json:"reserved_bps"`
 	ViewerCount  int   `json:"viewer_count"`
