@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // latencyConn delivers each write after latency, in order and at any rate.
@@ -101,15 +101,22 @@ func countMissingAfterRepairTime(t *testing.T, roundTrip time.Duration, shapes .
 
 // countMissingAfterRepairOnPath is countMissingAfterRepairTime with wrapConnection in place of addLatency.
 func countMissingAfterRepairOnPath(t *testing.T, roundTrip time.Duration, wrapConnection func(net.Conn, *atomic.Int64) net.Conn, shapes ...windowShape) int {
+	successor, segmentCount := startDistantRepair(t, roundTrip, wrapConnection, shapes...)
+	time.Sleep(60 * time.Second)
+	return segmentCount - successor.getSummary().EntryCount
+}
+
+// startDistantRepair saves shapes, and restarts their backup with an empty disk.
+func startDistantRepair(
+	t *testing.T, roundTrip time.Duration, wrapConnection func(net.Conn, *atomic.Int64) net.Conn, shapes ...windowShape,
+) (successor *testServer, segmentCount int) {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
 	c, latency := startCluster(t, 2, 1), new(atomic.Int64)
 	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return wrapConnection(connection, latency) }
-	expectedCount := c.publishWindows(shapes...)
+	segmentCount = c.publishWindows(shapes...)
 	latency.Store(int64(roundTrip / 2))
 	c.servers[1].stop()
-	successor := c.startServer(1, memfs.New())
-	time.Sleep(60 * time.Second)
-	return expectedCount - successor.getSummary().EntryCount
+	return c.startServer(1, memfs.New()), segmentCount
 }
 
 func TestRepairOfShortSegmentsFromADistantSourceEndsInTime(t *testing.T) {
@@ -185,49 +192,53 @@ func TestRepairThatNeedsMostOfTheLinkEndsInTime(t *testing.T) {
 	runInBubble(t, func(t *testing.T) { expectDistantRepair(t, 170*time.Millisecond, fullLinkShape) })
 }
 
-func TestRepairThatNeedsMostOfTheLinkEndsInTimeOnAnyPath(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		missingCount := countMissingAfterRepairTime(t, 2500*time.Millisecond, fullLinkShape)
-		if segmentCount := fullLinkShape.streamCount * fullLinkShape.segmentCount; missingCount > segmentCount/4 {
-			t.Fatalf("%d of %d segments are missing, expected a repair that is only a few seconds late", missingCount, segmentCount)
+// waitForRepair returns once successor stores segmentCount segments, or fails after timeout.
+func waitForRepair(t *testing.T, successor *testServer, segmentCount int, timeout time.Duration) {
+	t.Helper()
+	for startedAt := time.Now(); successor.getSummary().EntryCount < segmentCount; time.Sleep(100 * time.Millisecond) {
+		if time.Since(startedAt) >= timeout {
+			t.Fatalf("the backup has %d of %d segments after %v, expected all", successor.getSummary().EntryCount, segmentCount, timeout)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if missingCount != 0 {
-				t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
-			}
-		})
-	})
+	}
 }
 
-// Of the streams, 30 continue. Their copies take 14% of the link, and precede the repair.
-func TestRepairThatNeedsMostOfTheLinkEndsInTimeBesideNewSaves(t *testing.T) {
+// estimateRepairTime returns the value of the gauge that warns operators.
+func (s *testServer) estimateRepairTime() time.Duration {
+	return s.options.Egress.(*egress.Scheduler).EstimateRepairTime(s.EstimateLargestRepairBytes())
+}
+
+// No repair ends before its bytes have crossed the link, and the connections and the takeover need round trips before that.
+func TestRepairNeedsOnlyItsLinkTimeAndFourRoundTrips(t *testing.T) {
+	const roundTrip = 2500 * time.Millisecond
+	for _, shape := range []windowShape{fullLinkShape, {50, 150, 750, 1500 * time.Millisecond}} {
+		runInBubble(t, func(t *testing.T) {
+			successor, segmentCount := startDistantRepair(t, roundTrip, addLatency, shape)
+			linkTime := time.Duration(segmentCount*shape.segmentBytes*8) * time.Second / (testCapacityBps * 98 / 100)
+			waitForRepair(t, successor, segmentCount, linkTime+4*roundTrip)
+		})
+	}
+}
+
+// Of the streams, 30 continue. Their copies take 14% of the link, so the link cannot carry all bytes in 60 s.
+func TestRepairThatExceedsTheLinkIsAnnouncedAndRefusesNoSave(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 2, 1)
+		c, liveShape := startCluster(t, 2, 1), fullLinkShape
 		segmentCount := c.publishWindows(fullLinkShape)
+		if actual := c.servers[0].estimateRepairTime(); actual < 60*time.Second {
+			t.Errorf("estimated repair time = %v, expected over 60 s", actual)
+		}
 		c.servers[1].stop()
 		successor, deadline := c.startServer(1, memfs.New()), time.Now().Add(60*time.Second)
-		for index := uint64(fullLinkShape.segmentCount); time.Until(deadline) > fullLinkShape.duration; index++ {
-			time.Sleep(fullLinkShape.duration)
-			for streamIndex := range 30 {
-				upload := Upload{
-					Stream: fmt.Sprint("stream-0-", streamIndex), Key: testKey, BroadcastID: "a", Index: index,
-					Duration: fullLinkShape.duration, Body: make([]byte, fullLinkShape.segmentBytes),
-				}
-				if _, err := c.servers[0].UploadSegment(t.Context(), upload); err != nil {
-					t.Fatal(err)
-				}
-				segmentCount++
-			}
+		liveShape.streamCount = 30
+		for index := liveShape.segmentCount; time.Until(deadline) > liveShape.duration; index++ {
+			time.Sleep(liveShape.duration)
+			c.publishRound(0, liveShape, index)
+			segmentCount += liveShape.streamCount
 		}
 		time.Sleep(time.Until(deadline))
-		missingCount := segmentCount - successor.getSummary().EntryCount
-		if time.Sleep(10 * time.Second); successor.getSummary().EntryCount != segmentCount {
-			t.Fatalf("the backup has %d of %d segments after 70 s, expected all", successor.getSummary().EntryCount, segmentCount)
+		if summary := successor.getSummary(); summary.UnrepairedCount != segmentCount-summary.EntryCount {
+			t.Errorf("the backup reports %d unrepaired segments, expected %d", summary.UnrepairedCount, segmentCount-summary.EntryCount)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if missingCount != 0 {
-				t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
-			}
-		})
+		waitForRepair(t, successor, segmentCount, 10*time.Second)
 	})
 }

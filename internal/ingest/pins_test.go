@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -164,4 +165,21 @@ func TestRepairThatNeedsTheWholeLinkLetsNoFetchExpire(t *testing.T) {
 // The windows take 47 s of the link, and the fetches 5% of it.
 func TestRepairOfManyFullWindowsLetsNoFetchExpire(t *testing.T) {
 	runInBubble(t, func(t *testing.T) { expectNoExpiredFetch(t, windowShape{39, 60, 2500, 5 * time.Second}, 13) })
+}
+
+func TestNodeWithoutSegmentsPinsARefusedFetch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		entry := startClusterAtWindowEnd(t).getBystander()
+		reporter := NewFetchReporter(entry.options.Network, entry.listPinTargets)
+		peertest.StartService(t, reporter.Run)
+		for range 4 {
+			reporter.ReportFetch(testStream, 2, egress.ErrLinkBusy)
+			reporter.ReportFetch(testStream, 1, context.Canceled)
+			time.Sleep(20 * time.Second)
+		}
+		entry.expectSegment(t, 1)
+		if status := entry.fetchSegment(1).Code; status != http.StatusGone {
+			t.Errorf("fetch of a segment whose client had left = %d, expected 410", status)
+		}
+	})
 }

@@ -229,3 +229,22 @@ func TestDamagedCopyThatNoClientReadsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// No server can replace the lost one, so no repair reads the window. The first pass of the scrub is 15 s away.
+func TestLossOfAPartnerVerifiesTheOnlyCopyAtOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		damaged, lost := c.getHolders()
+		damaged.disk.FlipBit(100) // In the first record.
+		lost.stop()
+		time.Sleep(3 * time.Second)
+		if actual := damaged.options.Log.GetDamageCount(); actual != 1 {
+			t.Errorf("damage count = %d, expected 1", actual)
+		}
+		if status := damaged.fetchSegment(1).Code; status != http.StatusServiceUnavailable {
+			t.Errorf("fetch of the damaged segment = %d, expected 503", status)
+		}
+		damaged.expectSegment(t, 1)
+	})
+}

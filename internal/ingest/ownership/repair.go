@@ -161,7 +161,7 @@ func (s *stream) advanceRepair() {
 }
 
 // countNeededFetches returns the number of fetches that s may have in flight, whatever other streams have. By Little's law
-// that is the needed rate times the latency. The count is proportional to the window, so all streams of one source end together.
+// that is the needed rate times the latency. The streams of one source divide that count by what they lack, so they end together.
 func (s *stream) countNeededFetches() int {
 	source := s.node.peers[s.getRepairSource(s.repair.sourceIndex)]
 	if source == nil {
@@ -170,8 +170,10 @@ func (s *stream) countNeededFetches() int {
 	queueShare := min(maxFetchQueueBytes/float64(source.repairRates.getSharedBytes()+1), 1)
 	queueTime := min(source.repairRates.fetchLatency-source.baseRoundTrip, maxFetchQueueTime, time.Duration(queueShare*float64(windowCopyTime)))
 	latency := source.baseRoundTrip + max(queueTime, 0)
-	segmentCount := len(s.window.entries) + s.repair.countFetchable()
-	return 1 + int(time.Duration(segmentCount)*latency/windowCopyTime)
+	missingCount := float64(s.repair.countFetchable())
+	missingBytes := max(source.repairRates.missingBytes, missingCount*s.estimateSegmentSize(), 1) // The sums omit s until the next tick.
+	missingShare := missingBytes / max(source.repairRates.windowBytes, missingBytes)
+	return 1 + int(missingCount/missingShare*latency.Seconds()/windowCopyTime.Seconds())
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.

@@ -44,6 +44,8 @@ type repairRates struct {
 	standbyBps int64
 	// fetchLatency is the duration of the latest successful fetch of the current repair from the peer.
 	fetchLatency time.Duration
+	// windowBytes estimates the size of the windows that this server repairs from the peer, and missingBytes the part that it lacks.
+	windowBytes, missingBytes float64
 }
 
 // getSharedBytes returns the size of the windows that this server holds together with the peer.
@@ -71,6 +73,7 @@ func (n *Node) updateRepairRates() {
 			p.repairRates.fetchLatency = 0
 		}
 		p.repairRates.neededBps, p.repairRates.requiredBps, p.repairRates.standbyBps = 0, 0, 0
+		p.repairRates.windowBytes, p.repairRates.missingBytes = 0, 0
 	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
@@ -93,6 +96,8 @@ func (n *Node) updateRepairRates() {
 			rates := &n.openPeer(source).repairRates
 			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
 			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
+			rates.windowBytes += s.estimateSegmentSize() * float64(len(s.window.entries)+missingCount)
+			rates.missingBytes += s.estimateSegmentSize() * float64(missingCount)
 		}
 	}
 }

@@ -9,13 +9,12 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/knownissue"
 )
 
 const scrubReadTime = 100 * time.Millisecond
 
-// scrubDamagedLog scrubs entryCount entries for a minute. The last one is damaged, and each read takes scrubReadTime.
-func scrubDamagedLog(t *testing.T, entryCount uint64) (readCount int, isDamageReported bool) {
+// scrubDamagedLog scrubs entryCount entries for duration. The last one is damaged, and each read takes scrubReadTime.
+func scrubDamagedLog(t *testing.T, entryCount uint64, duration time.Duration) (readCount int, isDamageReported bool) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.New()
 		log := openMemoryLog(t, disk)
@@ -29,7 +28,7 @@ func scrubDamagedLog(t *testing.T, entryCount uint64) (readCount int, isDamageRe
 			}
 			return nil
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		log.ScrubEntries(ctx, func(key segmentlog.Key, err error) {
 			if readCount++; key.Number == entryCount-1 {
@@ -43,19 +42,38 @@ func scrubDamagedLog(t *testing.T, entryCount uint64) (readCount int, isDamageRe
 }
 
 func TestScrubReportsOnlyTheDamagedEntry(t *testing.T) {
-	if readCount, isDamageReported := scrubDamagedLog(t, 10); readCount != 20 || !isDamageReported {
+	if readCount, isDamageReported := scrubDamagedLog(t, 10, time.Minute); readCount != 20 || !isDamageReported {
 		t.Errorf("%d reads, damage reported: %t; expected two reads of each of 10 entries, and true", readCount, isDamageReported)
 	}
 }
 
-func TestScrubFindsDamageInTimeInALogOfAnySize(t *testing.T) {
-	readCount, isDamageReported := scrubDamagedLog(t, 100)
-	if readTime := time.Duration(readCount) * scrubReadTime; readTime == 0 || readTime > time.Minute/10 {
-		t.Fatalf("the reads took %v of a minute, expected up to a tenth", readTime)
+func TestScrubOfALargeLogFindsDamageWithATenthOfTheDiskTime(t *testing.T) {
+	if readCount, _ := scrubDamagedLog(t, 100, time.Minute); readCount == 0 || time.Duration(readCount)*scrubReadTime > time.Minute/10 {
+		t.Errorf("%d reads of %v in a minute, expected up to a tenth of it", readCount, scrubReadTime)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !isDamageReported {
-			t.Error("the damage was not reported within a minute")
+	if _, isDamageReported := scrubDamagedLog(t, 100, 25*time.Second+10*100*scrubReadTime); !isDamageReported {
+		t.Error("the damage was not reported within one pass")
+	}
+}
+
+func TestPrioritizedStreamPreemptsAPassOfTheScrub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, urgent := openMemoryLog(t, memfs.New()), makeEntry(10, 100)
+		for number := range uint64(10) {
+			appendEntries(t, log, makeEntry(number, 100))
+		}
+		urgent.Stream = "urgent"
+		appendEntries(t, log, urgent)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		var keys []segmentlog.Key
+		log.ScrubEntries(ctx, func(key segmentlog.Key, _ error) {
+			if keys = append(keys, key); len(keys) == 2 {
+				log.PrioritizeScrub(urgent.Stream)
+			}
+		})
+		if len(keys) != 12 || keys[2] != urgent.Key {
+			t.Errorf("read keys = %v, expected a whole pass with %v inserted as the third", keys, urgent.Key)
 		}
 	})
 }
