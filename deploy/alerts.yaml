@@ -26,6 +26,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} segments on {{ $labels.instance }} have only one copy."}
+      - alert: BitlarkRepairTooLarge
+        expr: bitlark_node_repair_estimate_seconds > 40
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A repair from {{ $labels.instance }} would need {{ $value | humanizeDuration }} of its link."}
       - alert: BitlarkEtcdNearlyFull
         expr: etcd_mvcc_db_total_size_in_bytes{job="bitlark"} / etcd_server_quota_backend_bytes > 0.8
         labels: {severity: warning}
@@ -49,9 +54,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} starts connections with {{ $value }} packets, which slows joins."}
       - alert: BitlarkDiskFailing
-        expr: increase(bitlark_segmentlog_failed_commits_total[5m]) > 0
+        expr: bitlark_node_disk_fault == 1 or increase(bitlark_segmentlog_failed_commits_total[5m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, read-only, failing or stalled."}
       - alert: BitlarkDiskSlow
         expr: histogram_quantile(0.99, rate(bitlark_segmentlog_commit_seconds_bucket[5m])) > 0.5
         for: 5m

@@ -28,6 +28,8 @@ const (
 	NodeBadCertificate NodeState = "bad-certificate"
 	// NodeRecovering runs, but gets no viewers until it has the takedowns that etcd may have lost.
 	NodeRecovering NodeState = "recovering"
+	// NodeDiskFault serves viewers, but its disk is full, read-only, failing or stalled.
+	NodeDiskFault NodeState = "disk-fault"
 	// NodeSilent holds its etcd lease but does not answer.
 	NodeSilent NodeState = "silent"
 	NodeDown   NodeState = "down"

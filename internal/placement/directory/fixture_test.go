@@ -231,6 +231,9 @@ type directoryNode struct {
 // fixture has the regions east and west, each with two servers and two directory nodes. The stream
 // "chess" is live and saved in west.
 type fixture struct {
+	// refusedNumber is the latest argument of Options.ReportFetch.
+	refusedNumber atomic.Uint64
+
 	t           testing.TB
 	metadata    *fakeMetadata
 	signer      *token.Signer
@@ -317,7 +320,8 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 func (f *fixture) startDirectory(member cluster.Member, network *peer.Network) {
 	node := directoryNode{mux: http.NewServeMux(), Service: directory.New(directory.Options{
 		Self: member, Network: network, Metadata: f.metadata, Policy: placement.NewPolicy(member, placement.DefaultSettings()),
-		Signer: f.signer, AdminToken: adminToken, MaxSegmentBytes: maxSegmentBytes,
+		ReportFetch: func(_ string, number uint64, _ error) { f.refusedNumber.Store(number) },
+		Signer:      f.signer, AdminToken: adminToken, MaxSegmentBytes: maxSegmentBytes,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})}
 	node.RegisterRoutes(node.mux)

@@ -230,6 +230,9 @@ func TestSlowFetchesDoNotBlockUploads(t *testing.T) {
 			synctest.Wait()
 		}
 		f.lookUp(fetchURL, http.StatusServiceUnavailable)
+		if actual := f.refusedNumber.Load(); actual != 4 {
+			t.Errorf("reported segment = %d, expected 4", actual)
+		}
 		f.sendRequest(http.MethodPut, eastURL+"/v1/streams/chess/broadcasts/b/segments/0", streamKey, "bytes", http.StatusOK)
 	})
 }

@@ -33,12 +33,15 @@ export function isAnswering(node) {
   return node.state !== "silent" && node.state !== "down";
 }
 
+/** @param {ServerStatus} server */
+export const admitsViewers = (server) => server.state === "serving" || server.state === "disk-fault";
+
 /**
  * Returns the reserved share of the capacity of the servers that admit viewers.
  * @param {ServerStatus[]} servers
  */
 export function computeLoad(servers) {
-  const serving = servers.filter((server) => server.state === "serving");
+  const serving = servers.filter(admitsViewers);
   return sumValues(serving, (server) => server.reserved_bps) / (sumValues(serving, (server) => server.capacity_bps) || 1);
 }
 

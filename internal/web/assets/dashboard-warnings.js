@@ -1,6 +1,6 @@
 // Derives the conditions that an operator should correct from a cluster's status.
 
-import { isAnswering } from "./dashboard-history.js";
+import { admitsViewers, isAnswering } from "./dashboard-history.js";
 
 /** @import {ClusterStatus} from "./dashboard-history.js" */
 
@@ -19,7 +19,7 @@ export function listWarnings(status) {
     if (!directories.some(isAnswering)) {
       addWarning(name, "no directory node answers, so the stream counts omit the region");
     }
-    if (!servers.some((server) => server.state === "serving")) {
+    if (!servers.some(admitsViewers)) {
       addWarning(name, "no server admits viewers");
     }
     for (const node of [...directories, ...servers]) {
