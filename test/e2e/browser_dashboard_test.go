@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/api"
@@ -76,6 +77,17 @@ func TestDashboardAt1200Servers(t *testing.T) {
 	waitForMatch(window, "tr.selected", `^stream-59999 7 2$`)
 	runInWindow(window, chromedp.SendKeys("#server-filter", "5-177"))
 	waitForMatch(window, ".server", `^server-5-177 2,000 viewers$`)
+	window.runScript(`document.querySelector(".server").click()`)
+	waitForMatch(window, "#regions", `80% of 10,000 Mbit/s`)
+
+	callInWindow(window, emulation.SetDeviceMetricsOverride, emulation.SetDeviceMetricsOverrideParams{Width: 360, Height: 1400, Mobile: true})
+	window.saveScreenshot("dashboard-phone")
+	if height := runInWindow(window, chromedp.Evaluate[int](`Math.min(...[...document.querySelectorAll("button, input")].map((control) => control.offsetHeight || 99))`)); height < 44 {
+		t.Errorf("the lowest control on a phone has %d px, expected at least 44", height)
+	}
+
+	window.runScript(`window.fetch = () => new Promise(() => {}); undefined`)
+	waitForMatch(window, "#notice", `^These figures are from`)
 }
 
 func TestDashboardWarnsOfOutages(t *testing.T) {
