@@ -95,7 +95,7 @@ func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) er
 				if err := initialwindow.CheckPackets(status.InitialWindow); err != nil {
 					status.Warnings = append(status.Warnings, err.Error())
 				}
-			case "bitlark_delivery_viewers":
+			case "bitlark_delivery_audience":
 				status.ViewerCount = int(gauge)
 			case "bitlark_delivery_reserved_bps", "bitlark_delivery_copy_bps":
 				status.ReservedBps += int64(gauge)

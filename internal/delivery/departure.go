@@ -17,6 +17,9 @@ type departure struct {
 	// redirectedTo is the target to which the viewer has been sent, and abandonedTarget the one from which it has returned.
 	redirectedTo, abandonedTarget cluster.NodeID
 	returnCount                   int
+	// arrivalToken is that of the latest redirect after which an HLS player was served here. Some players
+	// keep the URL of a redirect, so a later request with that token has followed none.
+	arrivalToken string
 }
 
 // takeAbandonedTarget reports whether server is the abandoned target, and if so forgets it.

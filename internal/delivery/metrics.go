@@ -21,14 +21,16 @@ type metrics struct {
 	segmentAge       prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, getLoad func() placement.ServerLoad) *metrics {
+func newMetrics(registerer prometheus.Registerer, getLoad func() placement.ServerLoad, countAudience func() int) *metrics {
 	const prefix = "bitlark_delivery_"
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(placement.ServerLoad) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
 			func() float64 { return float64(getValue(getLoad())) })
 	}
-	addGauge("viewers", "Admitted viewers.", func(load placement.ServerLoad) int64 { return int64(load.ViewerCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "audience", Help: "Admitted viewers. A viewer that is moving counts on one server."},
+		func() float64 { return float64(countAudience()) })
+	addGauge("viewers", "Slots, including those that are reserved for a move.", func(load placement.ServerLoad) int64 { return int64(load.ViewerCount) })
 	addGauge("reserved_bps", "Bit/s reserved for viewers.", func(load placement.ServerLoad) int64 { return load.ViewerBps })
 	addGauge("copy_bps", "Bit/s reserved for other servers.", func(load placement.ServerLoad) int64 { return load.CopyBps })
 	addGauge("free_bps", "Bit/s that new viewers can reserve.", func(load placement.ServerLoad) int64 { return load.NewViewerFreeBps })
@@ -41,7 +43,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 	return &metrics{
 		admissions:       newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
 		redirects:        newCounterVec("redirects_total", "Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
-		refusals:         newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link or address_limit.", "cause"),
+		refusals:         newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link, address_limit, repeat_limit or oversized.", "cause"),
 		deliveries:       newCounter("segments_total", "Segments written to viewers."),
 		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
 		gaps:             newCounter("gaps_total", "Responses with a gap marker."),

@@ -90,6 +90,46 @@ func TestPlayerThatTheTargetOfItsMoveSendsBackIsServed(t *testing.T) {
 	})
 }
 
+// Shaka reloads the URL to which a 307 has sent it, with that redirect's hop count.
+func TestPlayerThatKeepsTheURLOfARedirectIsMoved(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		source, httpRequest := f.servers["a"], httptest.NewRequest(http.MethodGet, "/", nil)
+		reload := SessionRequest{Stream: testStream, IsPlayer: true, Token: signed, Hops: 1, FollowsStale: true}
+		session, err := source.OpenSession(httpRequest, reload)
+		if err != nil {
+			t.Fatal(err)
+		}
+		session.CommitSlot()
+		session.Close()
+		f.setRouteTarget("b")
+		source.options.Hub.SetDraining(testStream, true)
+		time.Sleep(2 * maintenanceInterval)
+		_, err = source.OpenSession(httpRequest, reload)
+		if redirect, _ := errors.AsType[*Redirect](err); redirect == nil || !redirect.Moved || redirect.FollowsStale {
+			t.Fatalf("reload = %+v, %v; expected a move that follows no stale replica", redirect, err)
+		}
+		f.expectViewerCounts(1, 1, 0)
+	})
+}
+
+func TestMovingViewerCountsOnce(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		expectAudiences := func(expected [2]int) {
+			t.Helper()
+			if actual := [2]int{f.servers["a"].countAudience(), f.servers["b"].countAudience()}; actual != expected {
+				t.Errorf("audiences = %v, expected %v", actual, expected)
+			}
+		}
+		_, location := f.startMoveToB()
+		f.expectViewerCounts(1, 1, 0)
+		expectAudiences([2]int{1, 0})
+		f.expectStatus(location, http.StatusNoContent)
+		f.expectViewerCounts(0, 1, 0)
+		expectAudiences([2]int{0, 1})
+	})
+}
+
 func TestMoveKeepsWhetherARaidAppliesToTheViewer(t *testing.T) {
 	for switchDelay, expected := range map[time.Duration]string{-2 * time.Second: "", 20 * time.Second: "other"} {
 		runScenario(t, func(t *testing.T, f *fixture) {

@@ -96,7 +96,7 @@ func New(options Options) *Service {
 		releasedSlots: map[uint64]releasedSlot{},
 	}
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, service)
-	service.metrics = newMetrics(options.Metrics, service.GetLoad)
+	service.metrics = newMetrics(options.Metrics, service.GetLoad, service.countAudience)
 	return service
 }
 
@@ -166,6 +166,13 @@ func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots) - watching.arrivingCount, AdmittedCount: watching.admittedCount}
 	}
 	return loads
+}
+
+func (s *Service) countAudience() (viewerCount int) {
+	for _, load := range s.ListStreamLoads() {
+		viewerCount += load.ViewerCount
+	}
+	return viewerCount
 }
 
 // HasAudience reports whether stream has a viewer on this server.
