@@ -125,6 +125,7 @@ func TestMovingViewerCountsOnce(t *testing.T) {
 		f.expectViewerCounts(1, 1, 0)
 		expectAudiences([2]int{1, 0})
 		f.expectStatus(location, http.StatusNoContent)
+		time.Sleep(time.Millisecond) // The target's message ends the source's slot.
 		f.expectViewerCounts(0, 1, 0)
 		expectAudiences([2]int{0, 1})
 	})
