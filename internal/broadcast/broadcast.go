@@ -8,7 +8,6 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -61,15 +60,10 @@ func PublishSource(ctx context.Context, publisher *client.Publisher, source Sour
 	return errors.Join(err, publisher.Close(context.WithoutCancel(ctx)))
 }
 
-// paceSource never delays a source that runs in real time, whatever its segment durations.
 func paceSource(ctx context.Context, source Source, queue chan<- client.Segment) error {
-	mediaTime := time.Now() // When the next segment would start in real time.
+	pacer := NewPacer()
 	return source(func(segment media.Segment) error {
-		// A source that has stalled may catch up by the backlog that the cluster accepts at once.
-		mediaTime = timing.GetLater(mediaTime, time.Now().Add(MaxLead-client.DefaultMaxBacklog-segment.Duration))
-		dueAt := mediaTime.Add(min(segment.Duration-MaxLead, 0))
-		mediaTime = mediaTime.Add(segment.Duration - segment.Duration/clockToleranceDivisor)
-		if !timing.SleepFor(ctx, time.Until(dueAt)) {
+		if !pacer.WaitUntilDue(ctx, segment.Duration) {
 			return ctx.Err()
 		}
 		select {

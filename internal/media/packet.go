@@ -35,6 +35,13 @@ func (p packet) isUnitStart() bool { return p[1]&unitStartFlag != 0 }
 
 func (p packet) hasRandomAccessFlag() bool { return p[3]&0x20 != 0 && p[4] > 0 && p[5]&0x40 != 0 }
 
+func (p packet) hasDiscontinuityFlag() bool { return p[3]&0x20 != 0 && p[4] > 0 && p[5]&0x80 != 0 }
+
+// hasStuffing reports whether the adaptation field is longer than its flags and its clock reference need.
+func (p packet) hasStuffing() bool {
+	return p[3]&0x20 != 0 && (p[4] == 0 || p[5] == 0 || (p[5]&0x0F == 0 && p[4] > 1+p[5]>>4&1*6))
+}
+
 func (p packet) getCounter() byte        { return p[3] & 0x0F }
 func (p packet) setCounter(counter byte) { p[3] = p[3]&0xF0 | counter&0x0F }
 

@@ -41,6 +41,8 @@ type trackFormat struct {
 	streamType astits.StreamType
 	// isPrivateAudio marks audio whose PES stream ID is also that of subtitles and data.
 	isPrivateAudio bool
+	// privateCodec is "AC-3", "Opus" (mono or stereo) or "".
+	privateCodec string
 }
 
 func newProgramTables() *programTables {
@@ -105,7 +107,7 @@ func (t *programTables) parseSection(pid uint16, packets []byte) bool {
 		case data.PMT != nil && pid != patPID:
 			formats := make(map[uint16]trackFormat)
 			for _, stream := range data.PMT.ElementaryStreams {
-				formats[stream.ElementaryPID] = trackFormat{streamType: stream.StreamType, isPrivateAudio: isPrivateAudio(stream)}
+				formats[stream.ElementaryPID] = trackFormat{streamType: stream.StreamType, isPrivateAudio: isPrivateAudio(stream), privateCodec: identifyPrivateCodec(stream)}
 			}
 			if programs := t.byPID[pid].formats; len(programs) < maxProgramCount || programs[data.PMT.ProgramNumber] != nil {
 				programs[data.PMT.ProgramNumber] = formats
@@ -183,6 +185,20 @@ func isPrivateAudio(stream *astits.PMTElementaryStream) bool {
 		}
 		return slices.Contains([]uint8{astits.DescriptorTagAC3, astits.DescriptorTagEnhancedAC3, tagDTS, tagAAC}, descriptor.Tag)
 	})
+}
+
+func identifyPrivateCodec(stream *astits.PMTElementaryStream) string {
+	const opusExtensionTag = 0x80
+	for _, descriptor := range stream.ElementaryStreamDescriptors {
+		if descriptor.Tag == astits.DescriptorTagAC3 {
+			return "AC-3"
+		}
+		if extension := descriptor.Extension; extension != nil && extension.Tag == opusExtensionTag && extension.Unknown != nil &&
+			(bytes.Equal(*extension.Unknown, []byte{1}) || bytes.Equal(*extension.Unknown, []byte{2})) {
+			return "Opus"
+		}
+	}
+	return ""
 }
 
 func newDemuxer(packets []byte) *astits.Demuxer {

@@ -98,15 +98,12 @@ func (t *track) parseHead() (started frame, hasFrame bool) {
 	} else if t.format.isPrivateAudio || t.format.streamType.IsAudio() {
 		t.kind = max(t.kind, kindAudio)
 	}
-	hasPTS, hasDTS, optionalSize := t.head[7]&0x80 != 0, t.head[7]&0x40 != 0, int(t.head[8])
+	hasPTS, optionalSize := t.head[7]&0x80 != 0, int(t.head[8])
 	headerSize := pesFixedHeaderSize + optionalSize
 	if t.isScanning = t.kind != kindData && hasPTS && optionalSize >= timestampSize; !t.isScanning || len(t.head) < headerSize {
 		return frame{}, false
 	}
-	started.pts = parseTimestamp(t.head[pesFixedHeaderSize:])
-	if started.dts = started.pts; hasDTS && optionalSize >= 2*timestampSize {
-		started.dts = parseTimestamp(t.head[pesFixedHeaderSize+timestampSize:])
-	}
+	started.pts, started.dts, _ = parseTimestamps(t.head)
 	if t.kind == kindAudio {
 		started.isKeyframe, started.audioBytes, hasFrame = true, max(t.totalBytes-headerSize, 0), true
 	} else {
@@ -156,6 +153,19 @@ func classifyStreamID(streamID byte) trackKind {
 		return kindAudio
 	}
 	return kindData
+}
+
+// parseTimestamps takes the start of a PES packet, with its whole header.
+func parseTimestamps(head []byte) (pts, dts int64, hasTimestamps bool) {
+	hasPTS, hasDTS, optionalSize := head[7]&0x80 != 0, head[7]&0x40 != 0, int(head[8])
+	if !hasPTS || optionalSize < timestampSize {
+		return 0, 0, false
+	}
+	pts = parseTimestamp(head[pesFixedHeaderSize:])
+	if hasDTS && optionalSize >= 2*timestampSize {
+		return pts, parseTimestamp(head[pesFixedHeaderSize+timestampSize:]), true
+	}
+	return pts, pts, true
 }
 
 func parseTimestamp(field []byte) int64 {

@@ -1,0 +1,70 @@
+// Package elementary represents coded audio and video frames independently of a protocol or a container.
+// A demultiplexer passes payloads to one Parser for each track, which passes Frames to a Sink.
+package elementary
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+// videoClockRate is the Format.ClockRate of every video track.
+const videoClockRate = 90000
+
+// ErrUnsupportedCodec indicates a track that no Parser accepts.
+var ErrUnsupportedCodec = errors.New("expected H.264, HEVC or AV1 video, and AAC, MP3, MP2, AC-3 or Opus audio")
+
+// Format is an immutable decoder configuration. A Parser keeps the pointer until the configuration changes.
+type Format struct {
+	Codec codecs.Codec
+	// ClockRate is the number of ticks per second: the sample rate, for audio.
+	ClockRate int64
+}
+
+// Frame is one picture or one audio packet.
+type Frame struct {
+	Format *Format
+	// DTS and PTS are the decode and presentation times on the encoder's clock, without wraps.
+	DTS, PTS time.Duration
+	// IsKeyframe is true if a decoder can start at this frame, as it can at any audio frame.
+	IsKeyframe bool
+	// SampleCount is the duration of an audio frame in ticks, and 0 for video.
+	SampleCount int64
+	// Units are the NAL units of H.264 and HEVC, with the parameter sets on each keyframe. Other codecs have one unit.
+	Units [][]byte
+}
+
+// Sink receives the frames of at most one video and one audio track, each in decode order.
+type Sink interface {
+	// WriteFrame must not retain frame.Units.
+	WriteFrame(frame Frame) error
+	// MarkLoss reports that frames of any track may be missing before the next one.
+	MarkLoss() error
+}
+
+// Payload is the content of one RTMP message or PES packet.
+type Payload struct {
+	Data     []byte
+	DTS, PTS time.Duration
+	// HasKeyframeFlag is the container's claim, which some encoders omit.
+	HasKeyframeFlag bool
+}
+
+// Parser converts the payloads of one track to frames. It retains no argument.
+type Parser interface {
+	// SetConfiguration applies an out-of-band decoder configuration record. It ignores an empty one.
+	SetConfiguration(record []byte) error
+	// ParsePayload writes the frames of payload to sink. It skips those that precede the track's configuration.
+	ParsePayload(payload Payload, sink Sink) error
+}
+
+// ConvertToDuration returns the duration of ticks at clockRate.
+func ConvertToDuration(ticks, clockRate int64) time.Duration {
+	return time.Duration(ticks/clockRate)*time.Second + time.Duration(ticks%clockRate)*time.Second/time.Duration(clockRate)
+}
+
+// ConvertToTicks returns the number of ticks at clockRate that is nearest to duration, which must not be negative.
+func ConvertToTicks(duration time.Duration, clockRate int64) int64 {
+	return int64(duration/time.Second)*clockRate + int64((duration%time.Second*time.Duration(clockRate)+time.Second/2)/time.Second)
+}

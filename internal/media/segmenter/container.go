@@ -1,0 +1,28 @@
+package segmenter
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/media/elementary"
+)
+
+// container multiplexes the frames of one period.
+type container interface {
+	getContentType() string
+	// writeFrame takes a frame with output times, and does not retain its units.
+	writeFrame(frame elementary.Frame) error
+	// takePart returns the frames since the previous call, whose main track lasts until end.
+	// The result is valid until the next call of any method.
+	takePart(end time.Duration, endsSegment bool) ([]byte, error)
+}
+
+// newContainer prefers MPEG-TS, because GStreamer neither joins fragmented MP4 nor follows its
+// discontinuities (journal/ingress-container.md).
+func newContainer(formats [kindCount]*elementary.Format, prefersMP4 bool) (container, error) {
+	needsMP4 := func(format *elementary.Format) bool { return format != nil && convertCodec(format.Codec) == nil }
+	if prefersMP4 || slices.ContainsFunc(formats[:], needsMP4) {
+		return newMP4Container(formats)
+	}
+	return newTransportContainer(formats)
+}

@@ -1,0 +1,77 @@
+package segmenter
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/media/elementary"
+)
+
+const (
+	// probeDuration is how long one track waits for the other. It delays no segment of 2 s.
+	probeDuration = 1800 * time.Millisecond
+	// maxAudioLead is how much audio before its first keyframe a period keeps. It is also the first output time.
+	maxAudioLead = time.Second
+	// maxProbeFrameCount ends a probe of frames whose timestamps do not advance.
+	maxProbeFrameCount = 1024
+)
+
+// probe collects the first frames of a period, until its tracks are known. Encoders' metadata cannot be trusted for that.
+type probe struct {
+	frames  []elementary.Frame
+	formats [kindCount]*elementary.Format // Of the first of frames of each kind.
+	size    int
+	// expectsVideo is true while audio must wait for a keyframe, and waitStart is the first audio since the latest video.
+	expectsVideo bool
+	waitStart    *time.Duration
+}
+
+func (p *probe) addFrame(frame elementary.Frame) {
+	kind := getKind(frame)
+	if p.formats[kindVideo] == nil {
+		if !frame.IsKeyframe {
+			p.expectsVideo, p.waitStart = true, nil
+			return
+		}
+		if p.waitStart == nil {
+			p.waitStart = new(frame.DTS)
+		}
+		p.expectsVideo = kind == kindVideo || (p.expectsVideo && (frame.DTS-*p.waitStart).Abs() < maxTrackSilence)
+		p.discardFrames(func(audio elementary.Frame) bool {
+			isReplaced := kind == kindAudio && (audio.Format != frame.Format || (p.expectsVideo && audio.DTS >= frame.DTS))
+			return isReplaced || (p.expectsVideo && (frame.DTS-audio.DTS).Abs() > maxAudioLead)
+		})
+	}
+	frame.Units = slices.Clone(frame.Units)
+	for index, unit := range frame.Units {
+		frame.Units[index] = bytes.Clone(unit)
+	}
+	if p.frames, p.size = append(p.frames, frame), p.size+estimateSize(frame); p.formats[kind] == nil {
+		p.formats[kind] = frame.Format
+	}
+}
+
+// discardFrames requires that p has only audio.
+func (p *probe) discardFrames(isObsolete func(elementary.Frame) bool) {
+	p.frames, p.size, p.formats[kindAudio] = slices.DeleteFunc(p.frames, isObsolete), 0, nil
+	for _, frame := range p.frames {
+		p.size, p.formats[kindAudio] = p.size+estimateSize(frame), frame.Format
+	}
+}
+
+func (p *probe) canStartPeriod() bool {
+	return p.formats[kindVideo] != nil || (len(p.frames) > 0 && !p.expectsVideo)
+}
+
+func (p *probe) isComplete(maxBytes int) bool {
+	if p.size > maxBytes || len(p.frames) >= maxProbeFrameCount {
+		return true
+	}
+	return p.canStartPeriod() && (!slices.Contains(p.formats[:], nil) || (p.frames[len(p.frames)-1].DTS-p.frames[0].DTS).Abs() >= probeDuration)
+}
+
+// getMainFrame returns the first frame of the main track.
+func (p *probe) getMainFrame() elementary.Frame {
+	return p.frames[max(slices.IndexFunc(p.frames, func(frame elementary.Frame) bool { return getKind(frame) == kindVideo }), 0)]
+}
