@@ -22,6 +22,7 @@ const (
 	RoleServer    Role = "server"
 	RoleDirectory Role = "directory"
 	RoleMetadata  Role = "metadata"
+	RoleIngress   Role = "ingress"
 )
 
 // Member is the registration of one server or directory node.

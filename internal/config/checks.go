@@ -57,6 +57,13 @@ func checkReachable(key, host string) error {
 	return nil
 }
 
+func checkBaseURLs(key string, values []string) (err error) {
+	for _, value := range values {
+		err = errors.Join(err, checkBaseURL(key, value))
+	}
+	return err
+}
+
 func checkBaseURL(key, value string) error {
 	parsed, err := url.Parse(value)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" ||

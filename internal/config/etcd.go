@@ -16,9 +16,5 @@ type EtcdAccess struct {
 func (a EtcdAccess) CheckSettings() error { return checkEtcdSettings(a.EtcdEndpoints, a.EtcdTLS) }
 
 func checkEtcdSettings(endpoints []string, files MutualTLSFiles) error {
-	problems := []error{checkRequired("etcd-endpoints", strings.Join(endpoints, "")), files.checkFiles("etcd-")}
-	for _, endpoint := range endpoints {
-		problems = append(problems, checkBaseURL("etcd-endpoints", endpoint))
-	}
-	return errors.Join(problems...)
+	return errors.Join(checkRequired("etcd-endpoints", strings.Join(endpoints, "")), files.checkFiles("etcd-"), checkBaseURLs("etcd-endpoints", endpoints))
 }

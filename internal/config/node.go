@@ -70,10 +70,12 @@ type Directory struct {
 
 	AdminTokenFile string `help:"File with the admin token." type:"path"`
 	RegionMapFile  string `help:"YAML file that maps each region to a list of viewer address prefixes." type:"path"`
+
+	IngressURLs []string `help:"Base URLs of the HTTP listeners of this region's ingresses, for the status and the dashboard." name:"ingress-urls"`
 }
 
 // NewDefault returns the default settings of one role.
-func NewDefault[T Server | Directory | Metadata]() T {
+func NewDefault[T Server | Directory | Metadata | Ingress]() T {
 	var settings T
 	if err := kong.ApplyDefaults(&settings); err != nil {
 		panic(fmt.Sprintf("default tags of %T are invalid: %v", settings, err))
@@ -132,7 +134,9 @@ func (n Node) checkNode() error {
 }
 
 // CheckSettings reports every invalid setting by its key.
-func (d Directory) CheckSettings() error { return d.checkNode() }
+func (d Directory) CheckSettings() error {
+	return errors.Join(d.checkNode(), checkBaseURLs("ingress-urls", d.IngressURLs))
+}
 
 // CheckSettings reports every invalid setting by its key.
 func (s Server) CheckSettings() error {

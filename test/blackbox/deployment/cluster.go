@@ -51,6 +51,8 @@ func ReadCluster(path string) (*Cluster, error) {
 	if err := history.ReadJSON(path, &cluster); err != nil {
 		return nil, err
 	}
+	// An ingress is a client of the API that this package checks.
+	cluster.Nodes = cluster.FilterNodes(func(node Node) bool { return node.Role != "ingress" })
 	if len(cluster.ListNodes(RoleDirectory)) == 0 {
 		return nil, fmt.Errorf("%s has no node with role %q", path, RoleDirectory)
 	}
