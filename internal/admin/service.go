@@ -171,7 +171,7 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 func newDrainRefusal(id cluster.NodeID) error {
 	return api.NewProblem(http.StatusConflict, api.ProblemNodeInUse,
 		"draining server %q would leave too few in service: each segment is saved on %d, "+
-			"and on different hosts while the remaining servers have several; start or remove those that are down", id, holderCount)
+			"and in different failure domains while the remaining servers have several; start or remove those that are down", id, holderCount)
 }
 
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {
