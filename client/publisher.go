@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -61,24 +62,37 @@ type Segment struct {
 	ContentType string
 	// Discontinuity is true if Body does not continue the previous segment.
 	Discontinuity bool
+	// BitrateBps, if it is above the bitrate declared so far, is the peak bitrate from this segment on. Each rise costs the
+	// cluster a write to etcd and admits the viewers again. After OpenBroadcast, it is limited to the cluster's maximum.
+	BitrateBps int64
 	// CompletedAt is when the encoder finished the segment; MaxBacklog counts from it. The zero
 	// value selects the time of the call.
 	CompletedAt time.Time
 }
 
-// Publisher uploads the segments of one stream in order. It is not safe for concurrent use.
+// Publisher uploads the segments of one stream in order. Only SendHeartbeats and GetBroadcastID may run concurrently with another method.
 type Publisher struct {
-	options     PublisherOptions
-	baseURLs    []string // The latest upload_urls, then options.URLs.
-	broadcastID string
-	nextIndex   uint64
-	hedgeDelay  time.Duration
+	options PublisherOptions
+	// indexedBroadcastID is the broadcast to which nextIndex belongs.
+	indexedBroadcastID string
+	nextIndex          uint64
+	hedgeDelay         time.Duration
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	isClosed      bool
+	// isOpened is true once OpenBroadcast has been called.
+	isOpened bool
+	// maxBitrateBps is the cluster's maximum, or 0 if it is unknown.
+	maxBitrateBps int64
+
+	mu          sync.Mutex // Guards the fields below.
+	baseURLs    []string   // The latest upload_urls, then options.URLs.
+	broadcastID string
+	// replacedErr is set once another broadcast has taken the stream from an opened one.
+	replacedErr error
 }
 
-// NewPublisher validates options. It sends no request; the first PublishSegment starts the broadcast.
+// NewPublisher validates options. It sends no request; OpenBroadcast or the first PublishSegment starts the broadcast.
 func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if err := validateBaseURLs(options.URLs); err != nil {
 		return nil, err
@@ -104,13 +118,16 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		options.OnRetry = func(error) {}
 	}
 	publisher := &Publisher{options: options, baseURLs: options.URLs, hedgeDelay: maxUploadHedgeDelay}
-	publisher.startBroadcast()
+	publisher.replaceBroadcastID("")
+	publisher.indexedBroadcastID = publisher.broadcastID
 	return publisher, nil
 }
 
 // GetBroadcastID returns the ID of the current broadcast. It changes when the cluster has ended
 // the broadcast and PublishSegment starts another.
 func (p *Publisher) GetBroadcastID() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return p.broadcastID
 }
 
@@ -132,8 +149,11 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		timeout = max(timeout, min(uploadIdleTimeout, p.options.MaxBacklog))
 	}
 	deadline := time.Now().Add(timeout)
-	if p.isInterrupted {
-		p.startBroadcast()
+	p.options.BitrateBps = max(p.options.BitrateBps, segment.BitrateBps)
+	if p.isInterrupted || p.indexedBroadcastID != p.GetBroadcastID() {
+		if err := p.startBroadcast(ctx, deadline); err != nil {
+			return 0, fmt.Errorf("start another broadcast of stream %s: %w", p.options.Stream, err)
+		}
 	}
 	if segment.Discontinuity && p.nextIndex > 0 {
 		p.nextIndex++ // The cluster marks an unused index as a discontinuity.
@@ -151,10 +171,16 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			return result.Number, nil
 		}
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
+		canRetry := ctx.Err() == nil && p.resolveRejection(err)
+		if canRetry && hasProblemType(err, api.ProblemBroadcastEnded) {
+			if startErr := p.startBroadcast(ctx, deadline); startErr != nil {
+				err, canRetry = startErr, false
+			}
+		}
 		if p.isInterrupted = isInterruption(err); p.isInterrupted {
 			// A new broadcast could give this segment a second number, and a retry can wait for minutes.
 			err = errors.Join(ErrSegmentDropped, err)
-		} else if ctx.Err() == nil && p.resolveRejection(err) {
+		} else if canRetry {
 			p.options.OnRetry(err)
 			delay := min(max(getRetryAfter(err), computeBackoff(rejectionCount)), time.Until(deadline))
 			if timing.SleepFor(ctx, delay) && time.Now().Before(deadline) {
@@ -174,12 +200,12 @@ func (p *Publisher) Close(ctx context.Context) error {
 	defer closeDefaultTransport(p.options.Transport)
 	wasClosed := p.isClosed
 	p.isClosed = true
-	if wasClosed || p.nextIndex == 0 {
+	if wasClosed || (p.nextIndex == 0 && !p.isOpened) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	_, err := p.newRequest(http.MethodDelete, "").sendUntilFinal(ctx)
+	_, err := p.newRequest(http.MethodDelete, p.GetBroadcastID(), p.hedgeDelay).sendUntilFinal(ctx)
 	problem, isProblem := errors.AsType[*Problem](err)
 	if err == nil || (isProblem && (problem.Type == api.ProblemBroadcastEnded || problem.Status == http.StatusNotFound)) {
 		return nil
@@ -195,24 +221,51 @@ func (p *Publisher) resolveRejection(err error) bool {
 	}
 	switch problem.Type {
 	case api.ProblemBroadcastEnded:
-		p.startBroadcast()
 	case api.ProblemContentConflict, api.ProblemIndexPassed:
 		p.nextIndex++ // These bytes are not saved under this index, and never will be.
 	case api.ProblemStreamBusy:
+		return !p.isOpened
 	default:
 		return problem.Status == http.StatusTooManyRequests
 	}
 	return true
 }
 
-func (p *Publisher) startBroadcast() {
-	p.broadcastID, p.nextIndex, p.isInterrupted = strings.ToLower(rand.Text()), 0, false
+// startBroadcast continues with the broadcast that follows the ended one of the last upload.
+func (p *Publisher) startBroadcast(ctx context.Context, deadline time.Time) error {
+	if p.isOpened {
+		ctx, cancel := context.WithDeadlineCause(ctx, deadline, ErrSegmentDropped)
+		defer cancel()
+		if err := p.renewBroadcast(ctx); err != nil {
+			return err
+		}
+	} else {
+		p.replaceBroadcastID(p.indexedBroadcastID)
+	}
+	if broadcastID := p.GetBroadcastID(); broadcastID != p.indexedBroadcastID {
+		p.indexedBroadcastID, p.nextIndex = broadcastID, 0
+	}
+	p.isInterrupted = false
+	return nil
+}
+
+// replaceBroadcastID draws a new ID, unless endedID is already replaced.
+func (p *Publisher) replaceBroadcastID(endedID string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.broadcastID == endedID {
+		p.broadcastID = strings.ToLower(rand.Text())
+	}
 }
 
 // isInterruption reports whether the broadcast has ended while the outcome of an upload is unknown.
 func isInterruption(err error) bool {
+	return hasProblemType(err, api.ProblemBroadcastInterrupted)
+}
+
+func hasProblemType(err error, types ...api.ProblemType) bool {
 	problem, isProblem := errors.AsType[*Problem](err)
-	return isProblem && problem.Type == api.ProblemBroadcastInterrupted
+	return isProblem && slices.Contains(types, problem.Type)
 }
 
 func isPlainURL(baseURL string) bool {
@@ -231,6 +284,8 @@ func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
 	} else if request.isHedged {
 		uploadURLs = slices.Insert(uploadURLs, 1, responderURL)
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.baseURLs = nil
 	for _, baseURL := range append(uploadURLs, p.options.URLs...) {
 		if baseURL = joinURL(baseURL, ""); !slices.Contains(p.baseURLs, baseURL) {
@@ -239,26 +294,32 @@ func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
 	}
 }
 
-func (p *Publisher) newRequest(method, pathSuffix string) *hedgedRequest {
+func (p *Publisher) newRequest(method, broadcastPath string, hedgeDelay time.Duration) *hedgedRequest {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return &hedgedRequest{
 		transport:  p.options.Transport,
 		baseURLs:   p.baseURLs,
 		method:     method,
-		path:       "/v1/streams/" + p.options.Stream + "/broadcasts/" + p.broadcastID + pathSuffix,
+		path:       "/v1/streams/" + p.options.Stream + "/broadcasts/" + broadcastPath,
 		header:     http.Header{"Authorization": {"Bearer " + p.options.Key}},
 		onRetry:    p.options.OnRetry,
-		hedgeDelay: p.hedgeDelay,
+		hedgeDelay: hedgeDelay,
 	}
 }
 
 func (p *Publisher) newUploadRequest(segment Segment, deadline time.Time) *hedgedRequest {
-	request := p.newRequest(http.MethodPut, "/segments/"+strconv.FormatUint(p.nextIndex, 10))
+	request := p.newRequest(http.MethodPut, p.indexedBroadcastID+"/segments/"+strconv.FormatUint(p.nextIndex, 10), p.hedgeDelay)
 	request.body, request.deadline = segment.Body, deadline
 	if segment.Duration != 0 {
 		request.header.Set(api.HeaderDuration, strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64))
 	}
-	if p.options.BitrateBps != 0 {
-		request.header.Set(api.HeaderBitrate, strconv.FormatInt(p.options.BitrateBps, 10))
+	bitrateBps := p.options.BitrateBps
+	if p.maxBitrateBps != 0 {
+		bitrateBps = min(cmp.Or(bitrateBps, p.maxBitrateBps), p.maxBitrateBps)
+	}
+	if bitrateBps != 0 {
+		request.header.Set(api.HeaderBitrate, strconv.FormatInt(bitrateBps, 10))
 	}
 	if segment.ContentType != "" {
 		request.header.Set("Content-Type", segment.ContentType)

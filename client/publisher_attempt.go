@@ -22,7 +22,7 @@ type uploadAttempt struct {
 	startedAt time.Time
 	cancel    context.CancelFunc
 	// Valid once the exchange has ended.
-	result api.UploadResult
+	result acknowledgement
 	err    error
 
 	mu          sync.Mutex // Guards the fields below.
@@ -31,6 +31,12 @@ type uploadAttempt struct {
 	sendCounter int
 	// isBodyClosed fails further reads of the body, so that progress.isRead is final.
 	isBodyClosed bool
+}
+
+// acknowledgement is the union of api.UploadResult and api.OpenResult.
+type acknowledgement struct {
+	api.OpenResult
+	Number uint64 `json:"number"`
 }
 
 // bodyProgress describes the transfer of a request body.
@@ -95,8 +101,8 @@ func (a *uploadAttempt) recordConnection(info httptrace.GotConnInfo) {
 	a.connection, _ = connection.(*net.TCPConn)
 }
 
-func (a *uploadAttempt) exchangeRequest(ctx context.Context, r *hedgedRequest) (api.UploadResult, error) {
-	var upload api.UploadResult
+func (a *uploadAttempt) exchangeRequest(ctx context.Context, r *hedgedRequest) (acknowledgement, error) {
+	var upload acknowledgement
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: a.recordConnection})
 	request, err := http.NewRequestWithContext(ctx, r.method, joinURL(r.baseURLs[a.nodeIndex], r.path), nil)
 	if err != nil {
@@ -124,7 +130,7 @@ func (a *uploadAttempt) exchangeRequest(ctx context.Context, r *hedgedRequest) (
 	if err := decodeDocument(response, &upload); err != nil {
 		return upload, err
 	}
-	if upload.Number == 0 {
+	if upload.Number == 0 && (len(r.body) > 0 || upload.MaxBitrateBps == 0) {
 		return upload, errors.New("acknowledgement has no segment number")
 	}
 	return upload, nil

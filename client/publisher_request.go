@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -69,7 +68,7 @@ type uploadNodeState struct {
 
 // sendUntilFinal returns the first success or permanent rejection. Otherwise its error wraps the
 // latest failure, and the cause of ctx or ErrSegmentDropped. No attempt outlives the call.
-func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, error) {
+func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, error) {
 	var exchanges sync.WaitGroup
 	defer func() {
 		for len(r.inFlight) > 0 {
@@ -84,7 +83,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 		delay := progressPollInterval
 		if !r.deadline.IsZero() && !time.Now().Before(r.deadline) {
 			if time.Since(advancedAt) >= uploadIdleTimeout {
-				return api.UploadResult{}, errors.Join(ErrSegmentDropped, r.lastErr)
+				return acknowledgement{}, errors.Join(ErrSegmentDropped, r.lastErr)
 			}
 		} else if len(r.inFlight) < 2 {
 			nodeIndex, startAt := r.planAttempt()
@@ -111,7 +110,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (api.UploadResult, e
 			}
 		}
 	}
-	return api.UploadResult{}, errors.Join(context.Cause(ctx), r.lastErr)
+	return acknowledgement{}, errors.Join(context.Cause(ctx), r.lastErr)
 }
 
 // reviewAttempts ends a second attempt that has stalled, or that takes the uplink from a first one

@@ -8,16 +8,17 @@ import (
 
 // Route patterns for http.ServeMux.
 const (
-	RouteUpload       = "PUT /v1/streams/{stream}/broadcasts/{broadcast}/segments/{index}"
-	RouteEndBroadcast = "DELETE /v1/streams/{stream}/broadcasts/{broadcast}"
-	RouteHLSIngest    = "/ingest/{stream}/{key}/{file}"
-	RouteLive         = "GET /v1/streams/{stream}/live"
-	RouteLeave        = "DELETE /v1/streams/{stream}/live"
-	RouteSegment      = "GET /v1/streams/{stream}/segments/{number}"
-	RouteHLSEntry     = "GET /hls/{stream}/index.m3u8"
-	RouteHLSRewind    = "GET /hls/{stream}/rewind.m3u8"
-	RouteHLSSession   = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
-	RouteHLSLeave     = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
+	RouteUpload        = "PUT /v1/streams/{stream}/broadcasts/{broadcast}/segments/{index}"
+	RouteOpenBroadcast = "PUT /v1/streams/{stream}/broadcasts/{broadcast}"
+	RouteEndBroadcast  = "DELETE /v1/streams/{stream}/broadcasts/{broadcast}"
+	RouteHLSIngest     = "/ingest/{stream}/{key}/{file}"
+	RouteLive          = "GET /v1/streams/{stream}/live"
+	RouteLeave         = "DELETE /v1/streams/{stream}/live"
+	RouteSegment       = "GET /v1/streams/{stream}/segments/{number}"
+	RouteHLSEntry      = "GET /hls/{stream}/index.m3u8"
+	RouteHLSRewind     = "GET /hls/{stream}/rewind.m3u8"
+	RouteHLSSession    = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
+	RouteHLSLeave      = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
 	// RouteHLSRunIngest is RouteHLSIngest for an encoder that names its run, with a number that rises at each restart.
 	RouteHLSRunIngest = "/ingest/{stream}/{key}/{run}/{file}"
 	// RouteHLSAnnouncement is open at a server while a directory node receives the file. Its body is empty.

@@ -34,6 +34,8 @@ const (
 	ProblemVersionConflict ProblemType = "urn:bitlark:version-conflict"
 	// ProblemBroadcastInterrupted is the 503 of an upload that may be saved in a broadcast that has ended.
 	ProblemBroadcastInterrupted ProblemType = "urn:bitlark:broadcast-interrupted"
+	// ProblemBroadcastReplaced is the 409 of RouteOpenBroadcast for an ended broadcast that another one has followed.
+	ProblemBroadcastReplaced ProblemType = "urn:bitlark:broadcast-replaced"
 )
 
 // Problem is an RFC 9457 error response.

@@ -49,6 +49,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		Stream:           request.Stream,
 		BroadcastID:      request.BroadcastId,
 		End:              request.End,
+		Open:             request.Open,
 		Index:            request.Index,
 		UnusedIndexCount: request.UnusedIndexCount,
 		Duration:         time.Duration(request.DurationNanos),

@@ -28,8 +28,9 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 		api.RouteUpload: func(writer http.ResponseWriter, request *http.Request) error {
 			return s.serveUpload(writer, request, bodies)
 		},
-		api.RouteEndBroadcast: s.serveEndBroadcast,
-		api.RouteSegment:      s.serveSegment,
+		api.RouteOpenBroadcast: s.serveOpenBroadcast,
+		api.RouteEndBroadcast:  s.serveEndBroadcast,
+		api.RouteSegment:       s.serveSegment,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {

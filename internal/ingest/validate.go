@@ -49,7 +49,7 @@ func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, erro
 		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
 	}
 	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
-	request.BitrateBps = cmp.Or(upload.BitrateBps, s.options.MaxBitrateBps)
+	request.BitrateBps = upload.BitrateBps
 	request.ContentType = upload.ContentType
 	return request, nil
 }

@@ -51,6 +51,8 @@ type StreamRecord struct {
 	Live       bool   `json:"live"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
+	// HasHeartbeats is true if an open request has started the broadcast, which therefore repeats that request while it is active.
+	HasHeartbeats bool `json:"has_heartbeats,omitempty"`
 	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time for which a failure postpones its end.
 	// It is 0 if that is unknown.
 	IdleTime time.Duration `json:"idle_nanos,omitempty"`

@@ -145,7 +145,7 @@ func (x *Route) GetFormerHolders() []string {
 	return nil
 }
 
-// SubmitRequest is an upload, or the end of a broadcast.
+// SubmitRequest is an upload, or the start or end of a broadcast.
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -160,8 +160,10 @@ type SubmitRequest struct {
 	RequestId     uint64                 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The indexes directly below index that are skipped without a discontinuity.
 	UnusedIndexCount uint64 `protobuf:"varint,20,opt,name=unused_index_count,json=unusedIndexCount,proto3" json:"unused_index_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Opens the broadcast without a segment, or renews its activity.
+	Open          bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -269,6 +271,13 @@ func (x *SubmitRequest) GetUnusedIndexCount() uint64 {
 		return x.UnusedIndexCount
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
 }
 
 type Problem struct {
@@ -960,7 +969,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xd0\x02\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xe4\x02\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -975,7 +984,8 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12,\n" +
-	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\"y\n" +
+	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\x12\x12\n" +
+	"\x04open\x18\x15 \x01(\bR\x04open\"y\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +

@@ -68,11 +68,3 @@ func (s *stream) chargeUpload(request *Request) rateLimit {
 	limit.streamPaidUntil = timing.GetLater(limit.streamPaidUntil, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
 	return limit
 }
-
-// getBitrate returns the bitrate that the first upload of request's broadcast declared.
-func (s *stream) getBitrate(request *Request) int64 {
-	if request.BroadcastID == s.record.BroadcastID {
-		return s.record.BitrateBps
-	}
-	return request.BitrateBps
-}

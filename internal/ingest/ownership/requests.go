@@ -17,7 +17,7 @@ const (
 	maxWindowEntries = 32_000
 )
 
-// Request is a validated and authenticated upload, or the end of a broadcast.
+// Request is a validated and authenticated upload, or the start or end of a broadcast.
 type Request struct {
 	// ID is the same in all repetitions of one client request by the nodes that forward it. 0 matches no other request.
 	ID          uint64
@@ -25,14 +25,17 @@ type Request struct {
 	BroadcastID string
 	// End ends the broadcast. The fields from Index to Digest are then unused.
 	End bool
+	// Open starts the broadcast without a segment, or is a heartbeat of the current one. The same fields are unused.
+	Open bool
 	// CancelsStart limits End to a current broadcast without a segment, and leaves its ID usable.
 	CancelsStart bool
 	Index        uint64
 	Duration     time.Duration
-	BitrateBps   int64
-	ContentType  string
-	Body         []byte
-	Digest       segment.Digest
+	// BitrateBps is 0 if the upload declares no bitrate.
+	BitrateBps  int64
+	ContentType string
+	Body        []byte
+	Digest      segment.Digest
 	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
 	UnusedIndexCount uint64
 	// IsKeyCurrent, unless nil, reports whether the request's key is valid for a record of revision. It must not block.
@@ -86,7 +89,7 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 		return
 	}
 	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
-		return !request.End && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
+		return !request.End && !request.Open && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
 			queued.assigned == entryKey{}
 	})
 	if position < 0 {
@@ -163,11 +166,15 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 			return &Outcome{}
 		}
 		return nil
+	case request.Open && hasEnded(s.record, request.BroadcastID):
+		return &Outcome{Problem: s.describeEnd(request.BroadcastID)}
+	case request.Open && request.BroadcastID == s.record.BroadcastID:
+		return &Outcome{}
 	}
 	if outcome := s.matchRetry(request); outcome != nil {
 		return outcome
 	}
-	if s.pending != nil || s.sealReason != reasonNone || s.resolveByUpload(&request.Request) {
+	if s.pending != nil || s.sealReason != reasonNone || s.resolveByUpload(&request.Request) || s.awaitBitrateChange(&request.Request) {
 		return nil
 	}
 	if problem := s.checkUpload(&request.Request); problem != nil {
@@ -217,7 +224,7 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	}
 	switch {
 	case hasEnded(s.record, request.BroadcastID):
-		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", request.BroadcastID)
+		return newEndedProblem(request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
 		if problem := s.checkReplacement(); problem != nil {
 			return problem
@@ -251,13 +258,16 @@ func (s *stream) getBusyTime() time.Duration {
 // Only an upload that has arrived justifies 409. One that may be waiting for this server gives 503.
 func (s *stream) checkReplacement() *api.Problem {
 	now, busyTime := s.node.now, s.getBusyTime()
+	if s.record.HasHeartbeats {
+		busyTime = api.HeartbeatTimeout
+	}
 	wait := s.idleSince.Add(busyTime).Sub(now)
 	switch {
 	case s.record.BroadcastID == "" || wait <= 0:
 		return nil
 	case now.Sub(s.lastUploadAt) < busyTime:
 		return api.NewProblem(http.StatusConflict, api.ProblemStreamBusy,
-			"another broadcast has uploaded to stream %q within %v", s.name, busyTime).WithRetryAfter(wait)
+			"another broadcast has been active on stream %q within %v", s.name, busyTime).WithRetryAfter(wait)
 	}
 	return newUnavailable("another broadcast of stream %q may resume within %v", s.name, wait).WithRetryAfter(wait)
 }
@@ -314,6 +324,18 @@ func (s *stream) takesStreamOffline(end *Request) bool {
 // keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.
 func (s *stream) keepsStreamLive(broadcastID string) bool {
 	return broadcastID == s.record.BroadcastID || (s.record.Live && isLastBroadcast(s.record, broadcastID))
+}
+
+// describeEnd tells a broadcaster whether another broadcast has followed its ended one.
+func (s *stream) describeEnd(broadcastID string) *api.Problem {
+	if broadcastID == s.record.BroadcastID || isLastBroadcast(s.record, broadcastID) {
+		return newEndedProblem(broadcastID)
+	}
+	return api.NewProblem(http.StatusConflict, api.ProblemBroadcastReplaced, "another broadcast of stream %q has replaced broadcast %q", s.name, broadcastID)
+}
+
+func newEndedProblem(broadcastID string) *api.Problem {
+	return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", broadcastID)
 }
 
 func newUnavailable(format string, arguments ...any) *api.Problem {

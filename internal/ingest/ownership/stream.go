@@ -108,6 +108,8 @@ type epochState struct {
 	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
 	nextWitnessQueryAt time.Time
 
+	bitrateChange bitrateChange
+
 	rebalanceAt time.Time // Zero until it is drawn.
 	votersDueAt time.Time // Zero unless the voters must be replaced soon.
 	transition  *transition
@@ -261,7 +263,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	}
 
 	s.restartIdleTimers(previous, previousRole)
-	if record.BroadcastID != "" && record.BroadcastID != previous.BroadcastID {
+	if record.BroadcastID != "" && (record.BroadcastID != previous.BroadcastID || record.BitrateBps != previous.BitrateBps) {
 		s.chargeBroadcastStart()
 	}
 

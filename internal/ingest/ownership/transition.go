@@ -45,7 +45,7 @@ func (s *stream) findReason() Reason {
 		return ReasonFailover
 	case s.role != roleNone && (!s.node.canHold() || s.mustSucceedOwner()):
 		return ReasonHandover
-	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil:
+	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil || (s.bitrateChange.bitrateBps != 0 && s.pending == nil):
 		return ReasonBroadcast
 	case s.resolution != nil && s.pending == nil:
 		return ReasonResolve
@@ -243,13 +243,15 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	next.Epoch, next.FirstNumber = max(next.Epoch, floor+1), max(next.FirstNumber, floor+1)
 
 	duration := next.Tail.Duration
+	next.BitrateBps = cmp.Or(s.bitrateChange.bitrateBps, next.BitrateBps)
 	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
 		if change.CancelsStart {
 			next.BroadcastID = ""
 		}
 		endBroadcast(&next)
 		if next.Live, next.IdleTime = !change.End, 0; next.Live {
-			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, change.BitrateBps, change.Duration
+			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, s.getBitrate(change), change.Duration
+			next.HasHeartbeats = change.Open
 		}
 	}
 	if next.BroadcastID != "" {

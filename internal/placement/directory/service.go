@@ -140,6 +140,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteLeave, s.forwarder.handlePlayback)
 	mux.HandleFunc(api.RouteSegment, s.forwarder.handlePlayback)
 	mux.HandleFunc(api.RouteUpload, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteOpenBroadcast, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteEndBroadcast, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteHLSIngest, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteHLSRunIngest, s.forwarder.handleUpload)
