@@ -41,7 +41,9 @@ func (s *Service) UploadSegment(ctx context.Context, upload Upload) (Result, err
 		status = http.StatusCreated
 		s.metrics.saveSeconds.Observe(time.Since(startedAt).Seconds())
 	}
-	s.metrics.uploads.WithLabelValues(strconv.Itoa(status)).Inc()
+	if status != http.StatusTooEarly { // No client gets that status.
+		s.metrics.uploads.WithLabelValues(strconv.Itoa(status)).Inc()
+	}
 	return result, err
 }
 

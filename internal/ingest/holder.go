@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,8 +37,9 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 	s := h.service
 	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
 		// An earlier attempt of this request, here or at another server, may have started the broadcast.
-		if !request.End && s.getKnownRecord(request.Stream).BroadcastID == request.BroadcastId {
-			s.cancelStart(request.Stream, request.BroadcastId)
+		if currentID := s.getKnownRecord(request.Stream).BroadcastID; !request.End &&
+			(currentID == request.BroadcastId || (request.Run != nil && strings.HasPrefix(currentID, request.BroadcastId))) {
+			s.cancelStart(request.Stream, currentID)
 		}
 		return &ingestpb.SubmitResponse{Problem: ingestpb.EncodeProblem(api.NewInvalidKeyProblem(request.Stream))}, nil
 	} else if err != nil {
@@ -50,6 +52,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		BroadcastID:      request.BroadcastId,
 		End:              request.End,
 		Open:             request.Open,
+		Run:              decodeRunFile(request.Run),
 		Index:            request.Index,
 		UnusedIndexCount: request.UnusedIndexCount,
 		Duration:         time.Duration(request.DurationNanos),
@@ -80,6 +83,9 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 		}
 		if outcome.Created {
 			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
+			if request.Run != nil {
+				saved.BroadcastID = outcome.Record.Run.BroadcastID
+			}
 			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}
 			// A restore may have lost the record of a broadcast that continues at its floor.
 			floor := s.options.Metadata.GetPosition().Generation.NumberFloor

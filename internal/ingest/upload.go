@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
 // Upload is one segment of a broadcast.
@@ -20,11 +21,13 @@ type Upload struct {
 	UnusedIndexCount uint64
 	// Duration is the media duration of Body. 0 selects 2 s.
 	Duration time.Duration
-	// BitrateBps is the declared peak bitrate. 0 selects Options.MaxBitrateBps.
+	// BitrateBps is the declared peak bitrate. 0 selects Options.MaxBitrateBps in the first upload, and no change in a later one.
 	BitrateBps  int64
 	ContentType string
 	// RequestID is the same in all repetitions of one client request by a node. 0 selects a new ID.
 	RequestID uint64
+	// Run describes a file of ffmpeg, whose broadcast the owner chooses.
+	Run ownership.RunFile
 	// Body must not be modified after the call that receives it.
 	Body []byte
 }

@@ -50,7 +50,7 @@ func (s *Service) newUploadRequest(upload Upload) (*ingestpb.SubmitRequest, erro
 	}
 	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
 	request.BitrateBps = upload.BitrateBps
-	request.ContentType = upload.ContentType
+	request.ContentType, request.Run = upload.ContentType, encodeRunFile(upload.Run)
 	return request, nil
 }
 

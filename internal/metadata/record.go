@@ -53,6 +53,8 @@ type StreamRecord struct {
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	// HasHeartbeats is true if an open request has started the broadcast, which therefore repeats that request while it is active.
 	HasHeartbeats bool `json:"has_heartbeats,omitempty"`
+	// Run outlives its broadcast, so that no late file of ffmpeg starts another.
+	Run RunMark `json:"run,omitzero"`
 	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time for which a failure postpones its end.
 	// It is 0 if that is unknown.
 	IdleTime time.Duration `json:"idle_nanos,omitempty"`

@@ -161,7 +161,9 @@ type SubmitRequest struct {
 	// The indexes directly below index that are skipped without a discontinuity.
 	UnusedIndexCount uint64 `protobuf:"varint,20,opt,name=unused_index_count,json=unusedIndexCount,proto3" json:"unused_index_count,omitempty"`
 	// Opens the broadcast without a segment, or renews its activity.
-	Open          bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
+	Open bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
+	// Set in a request of ffmpeg, whose broadcast the owner chooses.
+	Run           *RunFile `protobuf:"bytes,22,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,98 @@ func (x *SubmitRequest) GetOpen() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetRun() *RunFile {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// RunFile is ownership.RunFile.
+type RunFile struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	KeyHash             uint64                 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Name                uint64                 `protobuf:"varint,2,opt,name=name,proto3" json:"name,omitempty"`
+	VariantHash         uint64                 `protobuf:"fixed64,3,opt,name=variant_hash,json=variantHash,proto3" json:"variant_hash,omitempty"`
+	AwaitsPredecessor   bool                   `protobuf:"varint,4,opt,name=awaits_predecessor,json=awaitsPredecessor,proto3" json:"awaits_predecessor,omitempty"`
+	FollowsInterruption bool                   `protobuf:"varint,5,opt,name=follows_interruption,json=followsInterruption,proto3" json:"follows_interruption,omitempty"`
+	Discontinuity       bool                   `protobuf:"varint,6,opt,name=discontinuity,proto3" json:"discontinuity,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RunFile) Reset() {
+	*x = RunFile{}
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunFile) ProtoMessage() {}
+
+func (x *RunFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunFile.ProtoReflect.Descriptor instead.
+func (*RunFile) Descriptor() ([]byte, []int) {
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RunFile) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
+func (x *RunFile) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *RunFile) GetVariantHash() uint64 {
+	if x != nil {
+		return x.VariantHash
+	}
+	return 0
+}
+
+func (x *RunFile) GetAwaitsPredecessor() bool {
+	if x != nil {
+		return x.AwaitsPredecessor
+	}
+	return false
+}
+
+func (x *RunFile) GetFollowsInterruption() bool {
+	if x != nil {
+		return x.FollowsInterruption
+	}
+	return false
+}
+
+func (x *RunFile) GetDiscontinuity() bool {
+	if x != nil {
+		return x.Discontinuity
+	}
+	return false
+}
+
 type Problem struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Status          int32                  `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -292,7 +386,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[2]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +398,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[2]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +411,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetStatus() int32 {
@@ -362,7 +456,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[3]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +468,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[3]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +481,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitResponse) GetRoute() *Route {
@@ -443,7 +537,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[4]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +549,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[4]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +562,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DescribeRequest) GetStream() string {
@@ -541,7 +635,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[5]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +647,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[5]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +660,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeResponse) GetRoute() *Route {
@@ -658,7 +752,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[6]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +764,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[6]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +777,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetStream() string {
@@ -722,7 +816,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +828,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[7]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +841,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResponse) GetRoute() *Route {
@@ -802,7 +896,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +908,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[8]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +921,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lease) GetAgeNanos() int64 {
@@ -857,7 +951,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +963,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[9]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +976,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetainRequest) GetStream() string {
@@ -918,7 +1012,7 @@ type RetainResponse struct {
 
 func (x *RetainResponse) Reset() {
 	*x = RetainResponse{}
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1024,7 @@ func (x *RetainResponse) String() string {
 func (*RetainResponse) ProtoMessage() {}
 
 func (x *RetainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[10]
+	mi := &file_internal_ingest_ingestpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1037,7 @@ func (x *RetainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainResponse.ProtoReflect.Descriptor instead.
 func (*RetainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_ingest_ingestpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainResponse) GetIsAccepting() bool {
@@ -969,7 +1063,7 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xe4\x02\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\x8f\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -985,7 +1079,15 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12,\n" +
 	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\x12\x12\n" +
-	"\x04open\x18\x15 \x01(\bR\x04open\"y\n" +
+	"\x04open\x18\x15 \x01(\bR\x04open\x12)\n" +
+	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\"\xe3\x01\n" +
+	"\aRunFile\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\x04R\x04name\x12!\n" +
+	"\fvariant_hash\x18\x03 \x01(\x06R\vvariantHash\x12-\n" +
+	"\x12awaits_predecessor\x18\x04 \x01(\bR\x11awaitsPredecessor\x121\n" +
+	"\x14follows_interruption\x18\x05 \x01(\bR\x13followsInterruption\x12$\n" +
+	"\rdiscontinuity\x18\x06 \x01(\bR\rdiscontinuity\"y\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
@@ -1073,51 +1175,53 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
 	(*SubmitRequest)(nil),    // 2: bitlark.ingest.SubmitRequest
-	(*Problem)(nil),          // 3: bitlark.ingest.Problem
-	(*SubmitResponse)(nil),   // 4: bitlark.ingest.SubmitResponse
-	(*DescribeRequest)(nil),  // 5: bitlark.ingest.DescribeRequest
-	(*DescribeResponse)(nil), // 6: bitlark.ingest.DescribeResponse
-	(*ReadRequest)(nil),      // 7: bitlark.ingest.ReadRequest
-	(*ReadResponse)(nil),     // 8: bitlark.ingest.ReadResponse
-	(*Lease)(nil),            // 9: bitlark.ingest.Lease
-	(*RetainRequest)(nil),    // 10: bitlark.ingest.RetainRequest
-	(*RetainResponse)(nil),   // 11: bitlark.ingest.RetainResponse
-	nil,                      // 12: bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	nil,                      // 13: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	(*Segment)(nil),          // 14: bitlark.ingest.Segment
-	(*accesspb.Policy)(nil),  // 15: bitlark.access.Policy
+	(*RunFile)(nil),          // 3: bitlark.ingest.RunFile
+	(*Problem)(nil),          // 4: bitlark.ingest.Problem
+	(*SubmitResponse)(nil),   // 5: bitlark.ingest.SubmitResponse
+	(*DescribeRequest)(nil),  // 6: bitlark.ingest.DescribeRequest
+	(*DescribeResponse)(nil), // 7: bitlark.ingest.DescribeResponse
+	(*ReadRequest)(nil),      // 8: bitlark.ingest.ReadRequest
+	(*ReadResponse)(nil),     // 9: bitlark.ingest.ReadResponse
+	(*Lease)(nil),            // 10: bitlark.ingest.Lease
+	(*RetainRequest)(nil),    // 11: bitlark.ingest.RetainRequest
+	(*RetainResponse)(nil),   // 12: bitlark.ingest.RetainResponse
+	nil,                      // 13: bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	nil,                      // 14: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	(*Segment)(nil),          // 15: bitlark.ingest.Segment
+	(*accesspb.Policy)(nil),  // 16: bitlark.access.Policy
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
-	1,  // 0: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
-	3,  // 1: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
-	1,  // 2: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	14, // 3: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	12, // 4: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	13, // 5: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	1,  // 6: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
-	0,  // 7: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	14, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	9,  // 9: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
-	15, // 10: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
-	14, // 11: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 12: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	5,  // 13: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	7,  // 14: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	10, // 15: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	4,  // 16: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	6,  // 17: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	8,  // 18: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	11, // 19: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
+	1,  // 1: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
+	4,  // 2: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
+	1,  // 3: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
+	15, // 4: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	13, // 5: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	14, // 6: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
+	1,  // 7: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
+	0,  // 8: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
+	15, // 9: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	10, // 10: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
+	16, // 11: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
+	15, // 12: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 13: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	6,  // 14: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	8,  // 15: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	11, // 16: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	5,  // 17: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	7,  // 18: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	9,  // 19: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	12, // 20: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -1132,7 +1236,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

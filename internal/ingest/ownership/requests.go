@@ -38,6 +38,8 @@ type Request struct {
 	Digest      segment.Digest
 	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
 	UnusedIndexCount uint64
+	// Run, unless zero, replaces BroadcastID.
+	Run RunFile
 	// IsKeyCurrent, unless nil, reports whether the request's key is valid for a record of revision. It must not block.
 	IsKeyCurrent func(revision int64) bool
 	// Deadline is the time after which the request is answered with an unknown outcome.
@@ -89,7 +91,7 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 		return
 	}
 	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
-		return !request.End && !request.Open && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
+		return !request.End && !request.Open && request.Run.Name == 0 && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
 			queued.assigned == entryKey{}
 	})
 	if position < 0 {
@@ -114,6 +116,7 @@ func (s *stream) isExpired(request *queuedRequest) bool {
 func (s *stream) advanceRequests() {
 	s.resumeRequests()
 	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
+		s.assignRunBroadcast(request)
 		s.observeUpload(&request.Request)
 		expired := s.isExpired(request)
 		if expired {
@@ -163,7 +166,7 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 		return nil
 	case request.End:
 		if !s.takesStreamOffline(&request.Request) {
-			return &Outcome{}
+			return &Outcome{Problem: s.checkRun(&request.Request)}
 		}
 		return nil
 	case request.Open && hasEnded(s.record, request.BroadcastID):
@@ -219,14 +222,14 @@ func (s *stream) matchRetry(request *queuedRequest) *Outcome {
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (s *stream) checkUpload(request *Request) *api.Problem {
-	if problem := s.checkInterruption(request); problem != nil {
+	if problem := cmp.Or(s.checkInterruption(request), s.checkRun(request)); problem != nil {
 		return problem
 	}
 	switch {
 	case hasEnded(s.record, request.BroadcastID):
 		return newEndedProblem(request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
-		if problem := s.checkReplacement(); problem != nil {
+		if problem := s.checkReplacement(); problem != nil && !s.supersedesRun(request) {
 			return problem
 		}
 	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
@@ -318,7 +321,7 @@ func (s *stream) takesStreamOffline(end *Request) bool {
 	if end.CancelsStart {
 		return end.BroadcastID == s.record.BroadcastID && end.BroadcastID != s.tail.BroadcastID
 	}
-	return s.keepsStreamLive(end.BroadcastID)
+	return s.keepsStreamLive(end.BroadcastID) && s.checkRun(end) == nil
 }
 
 // keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.

@@ -36,7 +36,7 @@ func (s *stream) startSave(request *Request) {
 		Info: segment.Info{
 			Number:             number,
 			PreviousNumber:     s.tail.Number,
-			Discontinuity:      !continues && number > 1,
+			Discontinuity:      (!continues || request.Run.Discontinuity) && number > 1,
 			DiscontinuityCount: s.tail.DiscontinuityCount,
 			Duration:           request.Duration,
 			ContentType:        request.ContentType,

@@ -245,6 +245,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	duration := next.Tail.Duration
 	next.BitrateBps = cmp.Or(s.bitrateChange.bitrateBps, next.BitrateBps)
 	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
+		next.Run = s.buildRunMark(change)
 		if change.CancelsStart {
 			next.BroadcastID = ""
 		}

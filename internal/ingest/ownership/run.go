@@ -1,0 +1,82 @@
+package ownership
+
+import (
+	"net/http"
+	"strconv"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// RunFile describes a request of ffmpeg, which reads no response and so cannot choose a broadcast. The owner saves
+// a file only above the stream's metadata.RunMark. The zero value describes a request of another client.
+type RunFile struct {
+	metadata.RunID
+	// AwaitsPredecessor refuses the request with http.StatusTooEarly unless the previous file of its run is saved.
+	AwaitsPredecessor bool
+	// FollowsInterruption is true if a lower index has got api.ProblemBroadcastInterrupted, so that this file is not saved yet.
+	FollowsInterruption bool
+	// Discontinuity is true if the timestamps do not continue those of the previous file.
+	Discontinuity bool
+}
+
+// getNextRunIndex returns the lowest index that the run of the mark may save.
+func (s *stream) getNextRunIndex() uint64 {
+	if mark := s.record.Run; s.tail.BroadcastID == mark.BroadcastID && mark.Name != 0 {
+		return max(mark.NextIndex, s.tail.Index+1)
+	}
+	return s.record.Run.NextIndex
+}
+
+// assignRunBroadcast sets the BroadcastID of a request of ffmpeg. A run that outlasts its broadcast gets another one.
+func (s *stream) assignRunBroadcast(request *queuedRequest) {
+	if request.Run.Name == 0 || request.assigned != (entryKey{}) {
+		return
+	}
+	if mark := s.record.Run; request.Run.RunID == mark.RunID {
+		request.BroadcastID = mark.BroadcastID
+		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < s.getNextRunIndex() ||
+			(!request.Run.FollowsInterruption && s.checkInterruption(&request.Request) != nil) {
+			return
+		}
+	}
+	request.BroadcastID = request.Run.GetBroadcastPrefix() + strconv.FormatUint(max(s.record.Epoch, s.node.numberFloor), 10)
+}
+
+// checkRun returns the reason why the mark refuses request, or nil. The Index of an end is that of the run's last file.
+func (s *stream) checkRun(request *Request) *api.Problem {
+	run, mark, nextIndex := request.Run, s.record.Run, s.getNextRunIndex()
+	isSameRun := run.KeyHash == mark.KeyHash && run.Name == mark.Name
+	switch {
+	case run.Name == 0:
+	case run.KeyHash == mark.KeyHash && run.Name < mark.Name:
+		return api.NewSupersededRunProblem(run.Name, mark.Name)
+	case isSameRun && run.VariantHash != mark.VariantHash:
+		return api.NewInvalidRequest("run %d has a second variant, expected one playlist without -var_stream_map", run.Name)
+	case isSameRun && !request.End && request.Index < nextIndex && !s.mayBeMissing(request):
+		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
+			"file %d of run %d is late, expected at least file %d; each start of ffmpeg needs a higher run name in its URL", request.Index, run.Name, nextIndex)
+	case run.AwaitsPredecessor && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.End && request.Index == nextIndex)):
+		return api.NewProblem(http.StatusTooEarly, api.ProblemUnavailable, "an earlier file of run %d has not arrived", run.Name)
+	}
+	return nil
+}
+
+// supersedesRun reports whether request, which checkRun accepts, replaces the broadcast of an earlier run.
+func (s *stream) supersedesRun(request *Request) bool {
+	return request.Run.Name != 0 && s.record.BroadcastID == s.record.Run.BroadcastID
+}
+
+// buildRunMark returns the mark of the epoch in which change starts or ends a broadcast.
+func (s *stream) buildRunMark(change *Request) metadata.RunMark {
+	mark := s.record.Run
+	mark.NextIndex = s.getNextRunIndex()
+	switch {
+	case change.Run.Name == 0:
+	case change.End:
+		mark.NextIndex = max(mark.NextIndex, change.Index+1)
+	default:
+		mark = metadata.RunMark{RunID: change.Run.RunID, BroadcastID: change.BroadcastID, NextIndex: change.Index}
+	}
+	return mark
+}
