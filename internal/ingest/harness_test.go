@@ -145,9 +145,6 @@ func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
 func (*fakeMetadata) GetRestoreID() string                  { return "" }
 func (*fakeMetadata) GetFenceID() string                    { return "" }
 
-func (*fakeMetadata) RepublishTakedowns(context.Context, map[string]metadata.Takedown) error {
-	return nil
-}
 
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
 

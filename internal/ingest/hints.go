@@ -26,6 +26,13 @@ func (s *Service) ListHeldStreams() []ownership.HeldStream {
 	return s.node.ListHeldStreams()
 }
 
+// GetHeldStream returns the element of ListHeldStreams for stream.
+func (s *Service) GetHeldStream(stream string) (held ownership.HeldStream, isHeld bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.node.GetHeldStream(stream)
+}
+
 // restoreRecords writes the held records that the last restore lacks, because none of their holders was
 // running. It must precede the node's reads of them, or the node would take its segments for expired.
 func (s *Service) restoreRecords(ctx context.Context, numberFloor uint64) {
@@ -82,7 +89,6 @@ func (s *Service) publishHints(ctx context.Context) {
 	store, fenceID := s.options.Metadata, ""
 	var retainedStreams, pendingWindows []string
 	republished := make(map[string]uint64) // Epochs by stream.
-	var pendingTakedowns map[string]metadata.Takedown
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		s.useNode(func(node *ownership.Node, _ time.Time) {
 			for stream := range node.ListRetained() {
@@ -92,15 +98,12 @@ func (s *Service) publishHints(ctx context.Context) {
 			}
 		})
 		if current := store.GetFenceID(); current != fenceID {
-			fenceID, pendingTakedowns = current, s.listTakedowns()
+			fenceID = current
 			clear(republished)
 			s.useNode(func(node *ownership.Node, _ time.Time) {
 				pendingWindows = append(node.ListStreams(), retainedStreams...)
 			})
 			pendingWindows = slices.Compact(slices.Sorted(slices.Values(pendingWindows)))
-		}
-		if len(pendingTakedowns) > 0 && store.RepublishTakedowns(ctx, pendingTakedowns) == nil {
-			pendingTakedowns = nil
 		}
 		if store.PublishWindows(ctx, pendingWindows, 2*ownership.Retention) == nil {
 			pendingWindows = nil

@@ -46,7 +46,6 @@ type Metadata interface {
 	GetFenceID() string
 	GetRestoreID() string
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
-	RepublishTakedowns(ctx context.Context, takedowns map[string]metadata.Takedown) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
 	WriteBackTakenDownEnds(ctx context.Context, retired metadata.StreamRecord) error
 	FinishWriteBack(ctx context.Context) error

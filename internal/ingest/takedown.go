@@ -23,11 +23,3 @@ func (s *Service) isTakenDown(stream string, number uint64) bool {
 	takedown, found := s.takedowns.Load(stream)
 	return found && number <= takedown.(metadata.Takedown).LastNumber
 }
-
-func (s *Service) listTakedowns() map[string]metadata.Takedown {
-	takedowns := make(map[string]metadata.Takedown)
-	for stream, takedown := range s.takedowns.Range {
-		takedowns[stream.(string)] = takedown.(metadata.Takedown)
-	}
-	return takedowns
-}

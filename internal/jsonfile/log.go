@@ -20,12 +20,16 @@ const minCompactionBytes = 256 << 10
 // A Log is not safe for concurrent use.
 type Log[Record any] struct {
 	path string
+	// replacedPaths are deleted after a snapshot.
+	replacedPaths []string
 	// appendableBytes may be appended before the next snapshot.
 	appendableBytes int
 }
 
-// NewLog returns a Log that writes to path. It does not access the file.
-func NewLog[Record any](path string) *Log[Record] { return &Log[Record]{path: path} }
+// NewLog returns a Log that writes to path. Its first snapshot deletes replacedPaths, which have the state in an earlier format.
+func NewLog[Record any](path string, replacedPaths ...string) *Log[Record] {
+	return &Log[Record]{path: path, replacedPaths: replacedPaths}
+}
 
 // WriteChange makes change durable. buildSnapshot returns the records of the whole state, including change.
 func (l *Log[Record]) WriteChange(change Record, buildSnapshot func() []Record) error {
@@ -57,6 +61,9 @@ func (l *Log[Record]) writeSnapshot(records []Record) error {
 	}
 	if err := replaceFile(l.path, content); err != nil {
 		return err
+	}
+	for _, path := range l.replacedPaths {
+		_ = os.Remove(path) // A reader prefers the log.
 	}
 	l.appendableBytes = max(len(content), minCompactionBytes)
 	return nil

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -92,23 +91,16 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time, numberFloor
 	if err != nil {
 		return Backup{}, err
 	}
-	// A takedown between the two reads must be newer than the backup's, so that a restore omits its key.
-	takedowns, _, err := listValues[Takedown](ctx, m.client, takedownPrefix)
+	entries, _, err := m.client.listKeyEntries(ctx)
 	if err != nil {
 		return Backup{}, err
 	}
-	// A key that is replaced between the next two reads gets the lower order, so it never displaces a later one.
-	storedOrders, _, err := listValues[keyOrder](ctx, m.client, orderPrefix)
-	if err != nil {
-		return Backup{}, err
-	}
-	orders := make(map[string]uint64)
-	for stream, order := range storedOrders {
-		orders[stream] = uint64(order)
-	}
-	digests, _, err := listValues[[]byte](ctx, m.client, digestPrefix)
-	if err != nil {
-		return Backup{}, err
+	digests, orders, takedowns := make(map[string][]byte), make(map[string]uint64), selectTakedowns(entries)
+	for stream, entry := range entries {
+		key := migrateCurrentEntry(entry, Takedown{}).Key
+		if orders[stream] = key.Order; key.Digest != nil {
+			digests[stream] = key.Digest
+		}
 	}
 	histories, err := m.client.listHistories(ctx, nil)
 	if err != nil {
@@ -123,19 +115,6 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time, numberFloor
 		Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
 		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses,
 	}, nil
-}
-
-// listKeys returns the key, or its deletion, of each stream that has no later takedown in takedowns.
-func (b Backup) listKeys(takedowns map[string]Takedown) map[string]StreamKey {
-	keys := make(map[string]StreamKey)
-	for _, streams := range []iter.Seq[string]{maps.Keys(b.KeyDigests), maps.Keys(b.KeyOrders)} {
-		for stream := range streams {
-			if takedowns[stream].Epoch == b.Takedowns[stream].Epoch {
-				keys[stream] = StreamKey{Digest: b.KeyDigests[stream], Order: b.KeyOrders[stream]}
-			}
-		}
-	}
-	return keys
 }
 
 func (b Backup) checkContents(now time.Time) error {
@@ -208,21 +187,13 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 	if err := m.beginRestore(ctx, current.Responses[0], restoringValue, isFenced); err != nil {
 		return RestoreResult{}, err
 	}
-	takedowns, err := m.client.mergeTakedowns(ctx, backup.Takedowns, restoringValue)
+	takedowns, ambiguousStreams, err := m.client.mergeKeysAndTakedowns(ctx, backup, restoringValue)
 	if err != nil {
-		return RestoreResult{}, fmt.Errorf("restore takedowns; repeat the restore: %w", err)
+		return RestoreResult{}, fmt.Errorf("restore keys and takedowns; repeat the restore: %w", err)
 	}
 	writes, err := m.buildRecordWrites(ctx, generation.NumberFloor, backup, takedowns)
 	if err != nil {
 		return RestoreResult{}, fmt.Errorf("read stream records; repeat the restore: %w", err)
-	}
-	keys := backup.listKeys(takedowns)
-	ambiguousStreams, err := m.revokeAmbiguousKeys(ctx, keys)
-	if err != nil {
-		return RestoreResult{}, fmt.Errorf("read stream keys; repeat the restore: %w", err)
-	}
-	for stream, key := range keys {
-		writes = append(writes, buildKeyMerge(stream, key))
 	}
 	if err := m.client.endpoints.commitInGeneration(ctx, restoringValue, writes); err != nil {
 		return RestoreResult{}, fmt.Errorf("write stream records and keys; repeat the restore: %w", err)
@@ -231,7 +202,7 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 		return RestoreResult{}, fmt.Errorf("write the former servers; repeat the restore: %w", err)
 	}
 	stored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareGeneration(restoringValue)}, encodeValue(generation),
-		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()))
+		clientv3.OpDelete(republishedPrefix, clientv3.WithPrefix()), clientv3.OpDelete(keyCopyPrefix, clientv3.WithPrefix()))
 	if err == nil && !stored {
 		err = errGenerationChanged
 	}

@@ -29,7 +29,7 @@ const (
 	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
 	retiredPrefix     = keyRoot + "retired/"
 	digestPrefix      = keyRoot + "keys/"
-	revocationKey     = keyRoot + "revocation" // Has the keys that were last replaced; see revocationValue.
+	revocationKey     = keyRoot + "revocation" // Has the last keyChange.
 	generationKey     = keyRoot + "generation"
 	writerPrefix      = keyRoot + "writers/" // Empty values; see Writer.
 	lastWriterKey     = keyRoot + "last-writer"
@@ -52,10 +52,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Position is the last result of GetPosition in an earlier process of this node, or zero.
 	Position Position
-	// RetainedKeys is the last result of ListRetainedKeys in an earlier process of this node, or nil.
-	RetainedKeys map[string]StreamKey
-	// RetainedTakedowns are those that an earlier process of this node has applied, by stream. The map must not be modified.
-	RetainedTakedowns map[string]Takedown
+	// KeyTable is the stored table of an earlier process of this node, or nil.
+	KeyTable []KeyTableRecord
 	// RetainedHistory is the last result of GetRetainedHistory in an earlier process of this node, or zero.
 	RetainedHistory RetainedHistory
 	// IsRunning reports whether the process that registered member still answers. A BootID of 0 matches
@@ -107,6 +105,7 @@ type Client struct {
 	keyReads *semaphore.Weighted // See readUnverifiedKey.
 	barrier  *watchBarrier
 
+	keyFollower  *keyFollower
 	keyWriteBack *keyWriteBack
 }
 
@@ -134,12 +133,13 @@ func NewClient(options Options) (*Client, error) {
 		registered:    make(chan struct{}),
 		keyReads:      semaphore.NewWeighted(maxKeyReads),
 		retained:      newHistoryKeeper(options.RetainedHistory, options.Position.Generation),
-		keyWriteBack:  newKeyWriteBack(options.RetainedTakedowns),
+		keys:          &keyCache{entries: make(map[string]cachedKey)},
 		barrier:       newWatchBarrier(),
 	}
 	client.hasStartedEmpty = options.Position == Position{}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
-	client.keys = newKeyCache(options.RetainedKeys, client.isKeyRetained)
+	client.keyFollower = newKeyFollower(client, options.KeyTable)
+	client.keyWriteBack = newKeyWriteBack(client.GetKeyTable().ListTakedowns())
 	client.replacements = client.newReplacementQueue()
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
@@ -163,10 +163,9 @@ func (c *Client) Run(ctx context.Context) error {
 		return nil
 	}
 	loops.Go(func() { c.followMembers(ctx) })
-	loops.Go(func() { c.followPrefix(ctx, revocationKey, c.keys, nil) })
+	loops.Go(func() { c.keyFollower.followChanges(ctx) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
 	loops.Go(func() { c.recoverKeys(ctx) })
-	loops.Go(func() { c.initializeRetainedKeys(ctx) })
 	group.Go(func() error { return c.guardHistory(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

@@ -69,7 +69,10 @@ type streamChange struct {
 	// key is nil if the key stays.
 	key        *StreamKey
 	revokesKey bool
+	takedown   Takedown
 }
+
+func (c streamChange) getKeyEntry() KeyEntry { return KeyEntry{Key: *c.key, Takedown: c.takedown} }
 
 // commitCommand applies the result of buildChange at most once, and never after a later command of stream.
 // It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
@@ -78,7 +81,7 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 	entry := commandEntry{Kind: kind, CallID: hashCallID(command.ID), RequestID: rand.Uint64()}
 	var change streamChange
 	for {
-		// A restore, and a node of an earlier release, change the other keys but not the log.
+		// A restore changes the other keys but not the log.
 		current, err := c.readBatched(ctx, logKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
 		if err != nil {
 			return err
@@ -149,7 +152,7 @@ func (c *Client) commitStreamWrite(ctx context.Context, write streamWrite) (revi
 	if write.key != nil {
 		write.writes = append(write.writes, buildKeyWrites(write.stream, *write.key)...)
 	}
-	if write.revokesKey {
+	if write.key != nil && !write.getKeyEntry().isFirstKey() {
 		revision, err = c.submitRevocation(ctx, write)
 	} else {
 		var result transactionResult

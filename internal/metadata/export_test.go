@@ -39,3 +39,8 @@ func (c *Client) ExpireKnownServers(ids ...cluster.NodeID) {
 	defer c.retained.mu.Unlock()
 	c.retained.keepServers(ids, -knownServerLifetime)
 }
+
+// RepublishKeys calls republishKeys for the current fence.
+func (c *Client) RepublishKeys(ctx context.Context) error {
+	return c.republishKeys(ctx, c.history.getHistory().fence)
+}

@@ -117,6 +117,12 @@ func (c *Client) skipUnchangedRevisions(ctx context.Context, prefix string, revi
 
 // listPrefix reads all keys under prefix at one revision.
 func (c *Client) listPrefix(ctx context.Context, prefix string) (entries []*mvccpb.KeyValue, revision int64, err error) {
+	return c.listPrefixAt(ctx, prefix, 0)
+}
+
+// listPrefixAt is listPrefix at revision, or at the current one for 0.
+func (c *Client) listPrefixAt(ctx context.Context, prefix string, revision int64) ([]*mvccpb.KeyValue, int64, error) {
+	var entries []*mvccpb.KeyValue
 	for startKey := prefix; ; {
 		page, err := c.endpoints.readKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
 			clientv3.WithRev(revision), clientv3.WithLimit(listPageSize))

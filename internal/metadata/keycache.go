@@ -9,33 +9,22 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const keyIdleTimeout = 3 * time.Minute
 
-// keyCache holds the keys that were recently used or replaced. It observes revocationKey.
+// keyCache holds the keys that were recently used or replaced.
 type keyCache struct {
-	// isRetained reports whether this node retains the replacements of the key of stream.
-	isRetained func(stream string) bool
-
 	mu      sync.Mutex // Guards the fields below.
-	entries map[string]keyEntry
-	// retained outlasts the entries and the process, for a loss of etcd's data.
-	retained map[string]StreamKey
-	// retainedCopy is nil after each change of retained.
-	retainedCopy *map[string]StreamKey
+	entries map[string]cachedKey
 	// resetRevision is the latest up to which the watch may have missed revocations.
-	resetRevision      int64
-	revocationKeyCount int
+	resetRevision int64
 	// writeBackEndRevision is the lowest known revision at which the last restore awaited no server, or 0.
 	writeBackEndRevision int64
 }
 
-type keyEntry struct {
+type cachedKey struct {
 	StreamKey
 	// revoked is an earlier key, which needs no read to be refused.
 	revoked StreamKey
@@ -47,14 +36,8 @@ type keyEntry struct {
 	isInUse bool
 }
 
-func newKeyCache(retained map[string]StreamKey, isRetained func(string) bool) *keyCache {
-	cache := &keyCache{isRetained: isRetained, entries: make(map[string]keyEntry), retained: make(map[string]StreamKey)}
-	maps.Copy(cache.retained, retained)
-	return cache
-}
-
 // getEntry also reports whether the watch has covered all revisions after that of the entry.
-func (k *keyCache) getEntry(stream string) (entry keyEntry, isWatched bool) {
+func (k *keyCache) getEntry(stream string) (entry cachedKey, isWatched bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	entry = k.entries[stream]
@@ -98,89 +81,31 @@ func (k *keyCache) storeKey(stream string, key StreamKey, revision int64, readAt
 	}
 	entry.readAt, entry.usedAt = timing.GetLater(entry.readAt, readAt), time.Now()
 	k.entries[strings.Clone(stream)] = entry // The name may be a part of a long request.
-	if _, found := k.retained[stream]; found {
-		k.retainKey(stream, key)
-	}
 }
 
-// storeReplacement is storeKey for a key that has replaced another.
-func (k *keyCache) storeReplacement(stream string, key StreamKey, revision int64) {
-	k.storeKey(stream, key, revision, time.Time{})
-	isRetained := k.isRetained(stream)
+func (k *keyCache) listUsedKeys() map[string]StreamKey {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if key.Order == 0 { // 074a7c2 has revoked the retained key, and does not name its successor.
-		delete(k.retained, stream)
-		k.retainedCopy = nil
-	} else if isRetained {
-		k.retainKey(stream, key)
-	}
-}
-
-// retainKey requires k.mu.
-func (k *keyCache) retainKey(stream string, key StreamKey) {
-	if key.Order > k.retained[stream].Order {
-		k.retained[strings.Clone(stream)], k.retainedCopy = key, nil
-	}
-}
-
-// listRetained returns the same pointer until the keys change. Its map must not be modified.
-func (k *keyCache) listRetained() *map[string]StreamKey {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.retainedCopy == nil {
-		k.retainedCopy = new(maps.Clone(k.retained))
-	}
-	return k.retainedCopy
-}
-
-// listKnown returns the keys that are retained or in use.
-func (k *keyCache) listKnown() map[string]keyEntry {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	keys := make(map[string]keyEntry)
-	for stream, key := range k.retained {
-		keys[stream] = keyEntry{StreamKey: key}
-	}
+	keys := make(map[string]StreamKey)
 	for stream, entry := range k.entries {
-		if entry.isInUse && entry.Order >= keys[stream].Order {
-			keys[stream] = entry
+		if entry.isInUse {
+			keys[stream] = entry.StreamKey
 		}
 	}
 	return keys
 }
 
-// resetKeys keeps the entries, because running broadcasts need them if etcd fails next.
-func (k *keyCache) resetKeys(entries []*mvccpb.KeyValue, revision int64) {
+// recordMissedChanges keeps the entries from before revision, because running broadcasts need them if etcd fails next.
+func (k *keyCache) recordMissedChanges(revision int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.revocationKeyCount, k.resetRevision = len(entries), revision
-}
-
-func (k *keyCache) applyEvents(events []*clientv3.Event) {
-	for _, event := range events {
-		keys, err := decodeRevocation(event.Kv.Key, event.Kv.Value)
-		for stream, key := range keys {
-			k.storeReplacement(stream, key, event.Kv.ModRevision)
-		}
-		k.mu.Lock()
-		if k.revocationKeyCount = 1; err != nil {
-			k.resetRevision = event.Kv.ModRevision
-		}
-		k.mu.Unlock()
-	}
-}
-
-func (k *keyCache) countKeys() int {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.revocationKeyCount
+	k.resetRevision = revision
 }
 
 func (k *keyCache) evictIdleEntries(ctx context.Context) {
 	for timing.SleepFor(ctx, keyIdleTimeout/3) {
 		k.mu.Lock()
-		maps.DeleteFunc(k.entries, func(_ string, entry keyEntry) bool { return time.Since(entry.usedAt) > keyIdleTimeout })
+		maps.DeleteFunc(k.entries, func(_ string, entry cachedKey) bool { return time.Since(entry.usedAt) > keyIdleTimeout })
 		k.mu.Unlock()
 	}
 }

@@ -1,277 +1,215 @@
 package metadata
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync"
 
+	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
-	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/timing"
 )
-
-// retainingServerCount servers retain each replacement of a key. With all of a large fleet, each loss
-// of etcd's data would cause a write for every server and stream.
-const retainingServerCount = 8
 
 const (
-	// minTakedownOrder is the order of a takedown of 074a7c2 that etcd lacks. It exceeds the order 1 that the keys of that
-	// release get from RunKeyMigration, which may run first, and is below that of every key from RotateKey.
-	minTakedownOrder = 2
-	// maxOrderReadCount keeps a transaction below etcd's limit of 128 operations.
-	maxOrderReadCount = 125
-	// maxConcurrentKeyBatchCount lets a server check 4,000 keys, or write 576, in one round trip to etcd.
-	maxConcurrentKeyBatchCount = 32
+	// keyCopyPrefix has the KeyEntries that nodes write back to a fenced etcd, in chunks that are named by their
+	// digest. Nearly all nodes have the same table, so a fleet stores it once, and each node checks that in one read.
+	keyCopyPrefix   = keyRoot + "recovery/keys/"
+	tableCopyPrefix = keyCopyPrefix + "table/"
+	// usedKeyCopyPrefix has the keys in use that no table has.
+	usedKeyCopyPrefix = keyCopyPrefix + "used/"
+	// chunkBucketCount limits a difference between two tables to the chunks of one bucket.
+	chunkBucketCount = 64
+	// maxChunkLength entries stay far below maxBatchBytes.
+	maxChunkLength = 512
 )
 
-// ListRetainedKeys returns the value of Options.RetainedKeys for the next process. The map must not be modified.
-func (c *Client) ListRetainedKeys() *map[string]StreamKey { return c.keys.listRetained() }
-
-// RetainKey adds key to ListRetainedKeys, unless that has a later key of stream. The rank of this server does not matter.
-func (c *Client) RetainKey(stream string, key StreamKey) {
-	c.keys.mu.Lock()
-	defer c.keys.mu.Unlock()
-	c.keys.retainKey(stream, key)
-	c.keys.retainKey(stream, c.keys.entries[stream].StreamKey)
-}
-
-func (c *Client) isKeyRetained(stream string) bool {
-	self := c.self.Load()
-	ownScore, higherCount := cluster.ComputeRendezvousScore(stream, self.ID), 0
-	for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if server.Live && cluster.ComputeRendezvousScore(stream, server.ID) > ownScore {
-			if higherCount++; higherCount == retainingServerCount {
-				return false
-			}
+// encodeChunks returns the encoded chunks of entries, by their etcd key below prefix.
+func encodeChunks(prefix string, entries KeyEntries, bucketCount uint64) map[string]string {
+	buckets, chunks := make(map[uint64]KeyEntries), make(map[string]string)
+	for stream, entry := range entries {
+		index := xxh3.HashString(stream) % bucketCount
+		if buckets[index] == nil {
+			buckets[index] = make(KeyEntries)
+		}
+		buckets[index][stream] = entry
+	}
+	for _, bucket := range buckets {
+		for _, chunk := range splitKeyEntries(bucket, maxChunkLength) {
+			encoded := encodeValue(chunk)
+			chunks[prefix+formatDigest(encoded)] = encoded
 		}
 	}
-	return self.Role == cluster.RoleServer
+	return chunks
 }
 
-// buildKeyMerge returns a write of key that applies unless etcd has the same or a later Order. One without
-// an Order applies only to a stream that has no key.
-func buildKeyMerge(stream string, key StreamKey) clientv3.Op {
-	isNotNewer := clientv3.Compare(clientv3.Value(orderPrefix+stream), ">", encodeValue(keyOrder(max(key.Order, 1)-1)))
-	merge := clientv3.OpTxn([]clientv3.Cmp{isNotNewer}, nil, buildKeyWrites(stream, key))
-	if key.Order == 0 && key.Digest != nil {
-		return newConditionalWrite(digestPrefix+stream, 0, merge)
-	}
-	return merge
+func formatDigest(encoded string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(encoded))) }
+
+// computeTableDigest ignores the first keys among entries.
+func computeTableDigest(entries KeyEntries) string {
+	entries = maps.Clone(entries)
+	maps.DeleteFunc(entries, func(_ string, entry KeyEntry) bool { return entry.isFirstKey() })
+	return formatDigest(encodeValue(entries))
 }
 
-// buildKeyWriteBacks returns the writes of known keys to a fenced etcd. A key without an Order gets the lowest one, and
-// replaces only a key from before its read.
-func buildKeyWriteBacks(known map[string]keyEntry) (writes []clientv3.Op) {
-	for stream, entry := range known {
-		if entry.Order != 0 {
-			writes = append(writes, buildKeyMerge(stream, entry.StreamKey))
-		} else if entry.Digest != nil {
-			conditions := []clientv3.Cmp{compareRevision(takedownPrefix+stream, 0), compareNotChangedAfter(digestPrefix+stream, entry.revision)}
-			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{buildKeyMerge(stream, StreamKey{Digest: entry.Digest, Order: 1})}, nil))
-		}
-	}
-	return writes
-}
-
-// revokeAmbiguousKeys replaces each of keys by a deletion if etcd has another key of the same Order, and returns their
-// streams. 074a7c2 changes a key without its order, so either may be the revoked one.
-func (m *Maintenance) revokeAmbiguousKeys(ctx context.Context, keys map[string]StreamKey) (streams []string, err error) {
-	digests, _, digestErr := listValues[[]byte](ctx, m.client, digestPrefix)
-	orders, _, orderErr := listValues[keyOrder](ctx, m.client, orderPrefix)
-	if err := errors.Join(digestErr, orderErr); err != nil {
-		return nil, err
-	}
-	for stream, key := range keys {
-		digest, order := digests[stream], uint64(orders[stream])
-		isRevokedByEarlierRestore := digest == nil && order == key.Order+1
-		if key.Digest != nil && (isRevokedByEarlierRestore || (order == key.Order && digest != nil && !bytes.Equal(digest, key.Digest))) {
-			keys[stream], streams = StreamKey{Order: key.Order + 1}, append(streams, stream)
-		}
-	}
-	slices.Sort(streams)
-	return streams, nil
-}
-
-// recoverKeys gives etcd the keys and revocations that it has lost and this node knows, until ctx ends.
-func (c *Client) recoverKeys(ctx context.Context) {
-	republishedFenceID, areRestored := "", false
-	for ok := true; ok; ok = timing.WaitForTick(ctx, retryDelay) {
-		switch current := c.history.getHistory().fence; {
-		case current.ID != republishedFenceID:
-			if c.republishKeys(ctx, current) == nil {
-				republishedFenceID = current.ID
-			}
-		case current.ID == "" && !areRestored:
-			areRestored = c.restoreRetainedKeys(ctx) == nil
-		}
-	}
-}
-
-// republishKeys writes the known keys to a fenced etcd. Those in use come first: they may be only in memory, which a restore discards.
+// republishKeys returns nil once the etcd with the fence current has this node's keys in use and its table. The former
+// come first, because no disk has them.
 func (c *Client) republishKeys(ctx context.Context, current fence) error {
-	known := c.keys.listKnown()
-	for _, isInUse := range []bool{true, false} {
-		keys := maps.Clone(known)
-		maps.DeleteFunc(keys, func(_ string, entry keyEntry) bool { return entry.isInUse != isInUse })
-		if err := c.endpoints.commitInGeneration(ctx, encodeValue(current), buildKeyWriteBacks(keys)); err != nil {
+	table, used := c.GetKeyTable().listEntries(), make(KeyEntries)
+	for stream, key := range c.keys.listUsedKeys() {
+		if entry := migrateCurrentEntry(KeyEntry{Key: key}, table[stream].Takedown); entry.Key.Order > table[stream].Key.Order {
+			used[stream] = entry
+		}
+	}
+	ownPrefix := usedKeyCopyPrefix + string(c.self.Load().ID) + "/"
+	if err := c.writeMissingChunks(ctx, current, ownPrefix, encodeChunks(ownPrefix, used, 1)); err != nil {
+		return fmt.Errorf("write back %d stream keys in use: %w", len(used), err)
+	}
+	if err := c.writeMissingChunks(ctx, current, tableCopyPrefix, encodeChunks(tableCopyPrefix, table, chunkBucketCount)); err != nil {
+		return fmt.Errorf("write back %d replaced keys and takedowns: %w", len(table), err)
+	}
+	return nil
+}
+
+// writeMissingChunks writes one transaction of random chunks after each read, so nodes with equal tables share the work.
+func (c *Client) writeMissingChunks(ctx context.Context, current fence, prefix string, chunks map[string]string) error {
+	for len(chunks) > 0 {
+		storedKeys, err := c.listChunkKeys(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		for _, key := range storedKeys {
+			delete(chunks, key)
+		}
+		var writes []clientv3.Op
+		for key, encoded := range chunks {
+			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, encoded)))
+		}
+		if len(writes) == 0 {
+			break
+		}
+		rand.Shuffle(len(writes), func(a, b int) { writes[a], writes[b] = writes[b], writes[a] })
+		if err := c.endpoints.commitInGeneration(ctx, encodeValue(current), splitWrites(writes)[0]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keyWriteBack is the state of restoreRetainedKeys.
-type keyWriteBack struct {
-	// takedowns is Options.RetainedTakedowns.
-	takedowns map[string]Takedown
-
-	lock *semaphore.Weighted // Serializes the calls, and guards the fields below.
-	// storedOrders has an order that etcd is known to have reached, by stream.
-	storedOrders map[string]uint64
-	isComplete   bool
-}
-
-func newKeyWriteBack(takedowns map[string]Takedown) *keyWriteBack {
-	return &keyWriteBack{takedowns: takedowns, lock: semaphore.NewWeighted(1), storedOrders: make(map[string]uint64)}
-}
-
-// restoreRetainedKeys writes the keys and deletions that the last restore lacks, because no server that has them was
-// running. After an error, the next call continues with what is missing.
-func (c *Client) restoreRetainedKeys(ctx context.Context) error {
-	state := c.keyWriteBack
-	if err := state.lock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer state.lock.Release(1)
-	if state.isComplete {
-		return nil
-	}
-	keys, err := c.listKeysBeforeRestore(ctx)
+func (c *Client) listChunkKeys(ctx context.Context, prefix string) (keys []string, err error) {
+	stored, err := c.endpoints.readKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("list %s: %w", prefix, err)
 	}
-	// etcd has nearly all keys of a server that ran during the restore, and a batch of reads is larger than one of writes.
-	if err := state.processMissingKeys(ctx, keys, maxOrderReadCount, c.listStoredStreams); err != nil {
-		return fmt.Errorf("read the orders of %d stream keys: %w", len(keys), err)
+	for _, entry := range stored.Kvs {
+		keys = append(keys, string(entry.Key))
 	}
-	replaceKeys := func(ctx context.Context, streams []string, keys map[string]StreamKey) ([]string, error) {
-		return streams, c.replaceOlderKeys(ctx, streams, keys)
-	}
-	if err := state.processMissingKeys(ctx, keys, maxReplacementCount, replaceKeys); err != nil {
-		return fmt.Errorf("write back %d stream keys: %w", len(keys), err)
-	}
-	state.isComplete, state.storedOrders = true, nil
-	return nil
-}
-
-// keyBatchFunc returns those of streams for which etcd has reached the Order in keys.
-type keyBatchFunc func(ctx context.Context, streams []string, keys map[string]StreamKey) (storedStreams []string, err error)
-
-// processMissingKeys deletes from keys those that etcd is known to have, and calls processBatch concurrently for the others. It requires s.lock.
-func (s *keyWriteBack) processMissingKeys(ctx context.Context, keys map[string]StreamKey, batchSize int, processBatch keyBatchFunc) error {
-	maps.DeleteFunc(keys, func(stream string, key StreamKey) bool { return key.Order <= s.storedOrders[stream] })
-	var storedOrdersMutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentKeyBatchCount)
-	// Servers with the same keys form the same batches, so a conflict means that the whole batch is stored.
-	for streams := range slices.Chunk(slices.Sorted(maps.Keys(keys)), batchSize) {
-		group.Go(func() error {
-			storedStreams, err := processBatch(ctx, streams, keys)
-			if err != nil {
-				return err
-			}
-			storedOrdersMutex.Lock()
-			defer storedOrdersMutex.Unlock()
-			for _, stream := range storedStreams {
-				s.storedOrders[stream] = keys[stream].Order
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-// listKeysBeforeRestore returns the latest key or deletion of each stream that has a retained key, or a retained takedown
-// that etcd lacks. It omits those from after the last restore.
-func (c *Client) listKeysBeforeRestore(ctx context.Context) (map[string]StreamKey, error) {
-	floor, keys := c.GetPosition().Generation.NumberFloor, maps.Clone(*c.keys.listRetained())
-	takedowns, laterOrders := c.keyWriteBack.takedowns, make(map[string]uint64)
-	for stream, takedown := range takedowns {
-		if order := max(takedown.KeyOrder, minTakedownOrder); order > keys[stream].Order {
-			laterOrders[stream] = order
-		}
-	}
-	if floor > 0 && len(laterOrders) > 0 {
-		stored, _, err := listValues[Takedown](ctx, c, takedownPrefix)
-		if err != nil {
-			return nil, err
-		}
-		for stream, order := range laterOrders {
-			if takedowns[stream].Epoch > stored[stream].Epoch {
-				keys[stream] = StreamKey{Order: order}
-			}
-		}
-	}
-	maps.DeleteFunc(keys, func(_ string, key StreamKey) bool { return key.Order >= floor })
 	return keys, nil
 }
 
-// readOlderOrders returns the revision of the stored order, or 0, of each of streams for which etcd has not reached the Order in keys.
-func (c *Client) readOlderOrders(ctx context.Context, streams []string, keys map[string]StreamKey) (map[string]int64, error) {
-	var reads []clientv3.Op
-	for _, stream := range streams {
-		reads = append(reads, clientv3.OpGet(orderPrefix+stream))
+// MergeKeyCopies merges the tables that nodes have written to a fenced etcd into this node's. It reads only the
+// chunks that differ from its own.
+func (c *Client) MergeKeyCopies(ctx context.Context) error {
+	f := c.keyFollower
+	if err := f.catchUpLock.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	current, err := c.commitVerified(ctx, readAccess, reads...)
+	defer f.catchUpLock.Release(1)
+	if f.mergedCopies == nil {
+		f.mergedCopies = make(map[string]bool)
+		for key := range encodeChunks(tableCopyPrefix, f.table.listEntries(), chunkBucketCount) {
+			f.mergedCopies[key] = true
+		}
+	}
+	storedKeys, err := c.listChunkKeys(ctx, tableCopyPrefix)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	orderRevisions := make(map[string]int64)
-	for index, stream := range streams {
-		order, err := decodeRead[keyOrder](current.responses[index])
+	return c.readChunks(ctx, slices.DeleteFunc(storedKeys, func(key string) bool { return f.mergedCopies[key] }), func(key string, entries KeyEntries) {
+		f.table.MergeEntries(entries)
+		f.mergedCopies[key] = true
+	})
+}
+
+// readChunks calls observe with the chunk of each of keys.
+func (c *Client) readChunks(ctx context.Context, keys []string, observe func(key string, entries KeyEntries)) error {
+	for batch := range slices.Chunk(keys, maxBatchSize) {
+		var reads []clientv3.Op
+		for _, key := range batch {
+			reads = append(reads, clientv3.OpGet(key))
+		}
+		stored, err := c.endpoints.commitOperations(ctx, reads...)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if uint64(order) < keys[stream].Order {
-			orderRevisions[stream] = getModRevision(current.responses[index])
+		for index, read := range stored.Responses {
+			entries, err := decodeRead[KeyEntries](read)
+			if err != nil {
+				return err
+			}
+			if entries == nil { // Only the end of a fence deletes a chunk.
+				return errGenerationChanged
+			}
+			observe(batch[index], entries)
 		}
 	}
-	return orderRevisions, nil
+	return nil
 }
 
-// listStoredStreams is a keyBatchFunc for up to maxOrderReadCount streams. It writes nothing.
-func (c *Client) listStoredStreams(ctx context.Context, streams []string, keys map[string]StreamKey) ([]string, error) {
-	orderRevisions, err := c.readOlderOrders(ctx, streams, keys)
+// mergeKeyCopies returns the merge of copies, and the ascending streams whose key it has revoked for lack of an order.
+func mergeKeyCopies(copies ...KeyEntries) (merged KeyEntries, ambiguousStreams []string) {
+	merged = make(KeyEntries)
+	for _, entries := range copies {
+		for stream, entry := range entries {
+			merged[stream] = mergeKeyEntries(merged[stream], entry)
+		}
+	}
+	for _, entries := range copies {
+		for stream, entry := range entries {
+			if isKeyAmbiguous(entry, merged[stream]) {
+				ambiguousStreams = append(ambiguousStreams, stream)
+			}
+		}
+	}
+	slices.Sort(ambiguousStreams)
+	return merged, slices.Compact(ambiguousStreams)
+}
+
+// mergeKeysAndTakedowns stores the latest key and takedown of each stream among etcd, backup and the copies that nodes have
+// written back. It returns all takedowns and RestoreResult.AmbiguousStreams. It fails if generationKey loses
+// generationValue, and may be repeated.
+func (c *Client) mergeKeysAndTakedowns(ctx context.Context, backup Backup, generationValue string) (map[string]Takedown, []string, error) {
+	stored, revision, err := c.listKeyEntries(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(streams), func(stream string) bool {
-		_, isOlder := orderRevisions[stream]
-		return isOlder
-	}), nil
+	copies := []KeyEntries{stored, BuildKeyEntries(buildStreamKeys(backup.KeyDigests, backup.KeyOrders), backup.Takedowns)}
+	chunkKeys, err := c.listChunkKeys(ctx, keyCopyPrefix)
+	if err == nil {
+		err = c.readChunks(ctx, chunkKeys, func(_ string, entries KeyEntries) { copies = append(copies, entries) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	merged, ambiguousStreams := mergeKeyCopies(copies...)
+	var writes []clientv3.Op
+	for stream, entry := range merged {
+		if !entry.isEqual(stored[stream]) {
+			writes = append(writes, buildEntryWrite(stream, entry, revision))
+		}
+		merged[stream] = migrateCurrentEntry(entry, entry.Takedown)
+	}
+	change := clientv3.OpPut(revocationKey, encodeValue(keyChange{TableDigest: computeTableDigest(merged)}))
+	writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(revocationKey, revision)}, []clientv3.Op{change}, nil))
+	return selectTakedowns(merged), ambiguousStreams, c.endpoints.commitInGeneration(ctx, generationValue, writes)
 }
 
-// replaceOlderKeys gives each of up to maxReplacementCount streams its element of keys, unless etcd has the same or a later Order.
-func (c *Client) replaceOlderKeys(ctx context.Context, streams []string, keys map[string]StreamKey) error {
-	for {
-		orderRevisions, err := c.readOlderOrders(ctx, streams, keys)
-		if err != nil || len(orderRevisions) == 0 {
-			return err
-		}
-		var writes []streamWrite
-		for _, stream := range slices.Sorted(maps.Keys(orderRevisions)) {
-			key, conditions := keys[stream], []clientv3.Cmp{compareRevision(orderPrefix+stream, orderRevisions[stream])}
-			writes = append(writes, streamWrite{stream, streamChange{conditions: conditions, writes: buildKeyWrites(stream, key), key: &key}})
-		}
-		if revisions, err := c.commitReplacements(ctx, writes); err != nil || revisions[0] != 0 {
-			return err
-		}
+// buildEntryWrite returns a write of entry that applies unless the order of stream has changed after revision.
+func buildEntryWrite(stream string, entry KeyEntry, revision int64) clientv3.Op {
+	writes := buildKeyWrites(stream, entry.Key)
+	if entry.Takedown.Epoch != 0 {
+		writes = append(writes, clientv3.OpPut(takedownPrefix+stream, encodeValue(entry.Takedown)))
 	}
+	return clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(orderPrefix+stream, revision)}, writes, nil)
 }

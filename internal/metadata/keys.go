@@ -29,8 +29,8 @@ var ErrInvalidKey = errors.New("stream key is not valid")
 type StreamKey struct {
 	// Digest is the SHA-256 of the key, or nil if the stream has none.
 	Digest []byte `json:"digest,omitempty"`
-	// Order increases with each change, also across a loss of etcd's data, because it is at least the time in
-	// microseconds. It is 0 if only 074a7c2 has changed the key.
+	// Order counts the changes, from a base that rises with each restore. It is even only for a first key. Earlier
+	// releases have stored lower values: 61c0118 the time in microseconds, and 074a7c2 none.
 	Order uint64 `json:"order,omitempty"`
 }
 

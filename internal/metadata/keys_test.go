@@ -46,7 +46,7 @@ func (k *keyLoss) startServer() {
 	stop := peertest.StartService(k, server.Run)
 	k.server, k.stop = server, func() {
 		stop()
-		k.options.Position, k.options.RetainedKeys = server.GetPosition(), *server.ListRetainedKeys()
+		k.options.Position, k.options.KeyTable = server.GetPosition(), server.GetKeyTable().BuildSnapshot()
 	}
 	requireSuccess(k.T, server.WaitForRegistration(k.Context()))
 	if server.GetPosition().Generation.NumberFloor > 0 { // The ingest service of a server does the same.
@@ -71,17 +71,15 @@ func (k *keyLoss) runStep(step string) {
 	case "stop":
 		k.stop()
 	case "wipe-server":
-		k.options.RetainedKeys = nil
+		k.options.KeyTable = nil
 	case "replace-server":
 		k.stop()
-		k.options.Position, k.options.RetainedKeys = metadata.Position{}, nil
+		k.options.Position, k.options.KeyTable = metadata.Position{}, nil
 		k.startServer()
 		k.waitForRetention()
 	case "restart-new-server":
 		k.stop()
-		newOptions := k.options
-		newOptions.Position = metadata.Position{}
-		k.options.RetainedHistory, k.options.RetainedKeys = newClient(k.T, newOptions).GetRetainedHistory(), nil
+		k.options.KeyTable = nil
 		k.startServer()
 		k.waitForRetention()
 	case "start":
@@ -90,7 +88,7 @@ func (k *keyLoss) runStep(step string) {
 		replaceVolume(k.T, k.etcd, k.volume)
 	case "fence":
 		waitForFence(k.T, k.server)
-		k.waitForWriteBack()
+		err = k.server.RepublishKeys(k.Context())
 	case "restore":
 		_, err = openMaintenance(k.T, k.etcd).RestoreBackup(k.Context(), time.Now(), k.backup)
 	}
@@ -113,17 +111,8 @@ func (k *keyLoss) getStoredOrder() (order uint64) {
 // waitForRetention waits until the server's watch has seen the last replacement.
 func (k *keyLoss) waitForRetention() {
 	testwait.WaitUntil(k, time.Minute, func() error {
-		if retained, stored := (*k.server.ListRetainedKeys())["s"].Order, k.getStoredOrder(); retained < stored {
+		if retained, stored := k.server.GetKeyTable().GetEntry("s").Key.Order, k.getStoredOrder(); retained < stored {
 			return fmt.Errorf("the server retains order %d, expected %d", retained, stored)
-		}
-		return nil
-	})
-}
-
-func (k *keyLoss) waitForWriteBack() {
-	testwait.WaitUntil(k, time.Minute, func() error {
-		if retained, stored := (*k.server.ListRetainedKeys())["s"].Order, k.getStoredOrder(); stored < max(retained, 1) {
-			return fmt.Errorf("the fenced etcd has order %d, expected %d", stored, retained)
 		}
 		return nil
 	})

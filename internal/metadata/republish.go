@@ -43,7 +43,7 @@ func (c *Client) republishBatch(ctx context.Context, records []StreamRecord) err
 		if current.Revision != 0 && !current.Retired && current.Epoch == record.Epoch+1 && (record.Live || !current.Live) {
 			record = current
 		}
-		if record.Epoch <= takedown.Epoch || (current.Revision != 0 && record.Epoch <= current.getHistory().ClosedEpoch) {
+		if record.Epoch <= max(takedown.Epoch, c.GetKeyTable().GetEntry(record.Stream).Takedown.Epoch) || (current.Revision != 0 && record.Epoch <= current.getHistory().ClosedEpoch) {
 			continue
 		}
 		prefix, encoded := republishedPrefix+record.Stream+"/", encodeValue(record)

@@ -74,7 +74,7 @@ func (m *Maintenance) waitForRepublishing(ctx context.Context) error {
 		}
 		if len(entries) == previousCount {
 			response, err := m.client.endpoints.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{
-				compareNotChangedAfter(orderPrefix, previousRevision).WithPrefix(), compareNotChangedAfter(takedownPrefix, previousRevision).WithPrefix(),
+				compareNotChangedAfter(keyCopyPrefix, previousRevision).WithPrefix(),
 			}, nil, nil))
 			if err != nil {
 				return fmt.Errorf("check for republished keys and takedowns: %w", err)

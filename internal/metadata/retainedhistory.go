@@ -40,8 +40,6 @@ type RetainedHistory struct {
 	Ends []EndedBroadcast `json:"ends,omitempty"`
 	// IsRecoveryPending is the result of Client.IsRecoveryPending.
 	IsRecoveryPending bool `json:"recovery_pending,omitempty"`
-	// IsKeyCopyPending is true from the creation of the data-dir until the server has copied the earlier replacements of keys.
-	IsKeyCopyPending bool `json:"key_copy_pending,omitempty"`
 }
 
 // EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
@@ -60,7 +58,6 @@ type historyKeeper struct {
 	// unwrittenEnds are the ends of earlier processes that FinishWriteBack, their only user, has not written yet.
 	unwrittenEnds     []EndedBroadcast
 	isRecoveryPending atomic.Bool
-	isKeyCopyPending  atomic.Bool
 
 	mu          sync.Mutex // Guards the fields below.
 	numberFloor uint64
@@ -76,7 +73,6 @@ func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *his
 		unwrittenEnds: retained.Ends, serverAddresses: make(map[cluster.NodeID]string),
 	}
 	keeper.isRecoveryPending.Store(retained.IsRecoveryPending)
-	keeper.isKeyCopyPending.Store(retained.IsKeyCopyPending || startGeneration.ID == "")
 	maps.Copy(keeper.serverAddresses, retained.ServerAddresses)
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
@@ -120,7 +116,7 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	}
 	return RetainedHistory{
 		NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
-		IsRecoveryPending: c.IsRecoveryPending(), IsKeyCopyPending: k.isKeyCopyPending.Load(),
+		IsRecoveryPending: c.IsRecoveryPending(),
 	}
 }
 

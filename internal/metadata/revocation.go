@@ -39,20 +39,19 @@ func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation,
 	record, recordErr := c.decodeStreamReads(stream, result.responses[:2])
 	key, keyErr := decodeStreamKey(result.responses[2], result.responses[3])
 	takedown, err := decodeRead[Takedown](result.responses[4])
-	digests := result.responses[2].GetResponseRange().Kvs
 	return Revocation{
 		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record,
-		IsFirstKey:         len(digests) > 0 && digests[0].Version == 1,
+		IsFirstKey:         KeyEntry{key, takedown}.isFirstKey(),
 		MayHaveUnknownPair: floor > 0 && (result.responses[5].GetResponseRange().Count >= 2 || getModRevision(result.responses[6]) != 0),
 	}, errors.Join(recordErr, keyErr, err)
 }
 
-// ApplyRevocation makes this node refuse every key that precedes revocation.
+// ApplyRevocation makes this node refuse every key that precedes revocation, and adds revocation to its KeyTable.
 func (c *Client) ApplyRevocation(revocation Revocation) error {
 	if own := c.GetPosition().Generation.ID; revocation.GenerationID != own {
 		return fmt.Errorf("the revocation has generation %q, but this node has %q", revocation.GenerationID, own)
 	}
-	c.keys.storeReplacement(revocation.Stream, revocation.Key, revocation.Revision)
+	c.keyFollower.applyEntries(KeyEntries{revocation.Stream: {revocation.Key, revocation.Takedown}}, revocation.Revision)
 	return nil
 }
 

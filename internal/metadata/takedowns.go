@@ -53,18 +53,13 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 				clientv3.OpPut(retiredPrefix+stream, encodeValue(retired)),
 				clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)),
 			},
-			key: &StreamKey{Order: takedown.KeyOrder}, revokesKey: true,
+			key: &StreamKey{Order: takedown.KeyOrder}, revokesKey: true, takedown: takedown,
 		}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("take down stream %q: %w", stream, err)
 	}
 	return nil
-}
-
-// WatchTakedowns calls observe with all takedowns, by stream, at first and after each change until ctx ends.
-func (c *Client) WatchTakedowns(ctx context.Context, observe func(map[string]Takedown)) {
-	followValues(ctx, c, takedownPrefix, observe)
 }
 
 // ListTakedowns returns all takedowns, by stream. It returns none from an etcd that has lost data, which accepts no new one.
@@ -77,36 +72,6 @@ func (c *Client) ListTakedowns(ctx context.Context) (map[string]Takedown, error)
 		return nil, nil
 	}
 	return takedowns, err
-}
-
-// RepublishTakedowns writes takedowns that this server has applied to a fenced etcd that lacks them.
-func (c *Client) RepublishTakedowns(ctx context.Context, takedowns map[string]Takedown) error {
-	_, err := c.mergeTakedowns(ctx, takedowns, encodeValue(c.history.getHistory().fence))
-	return err
-}
-
-// mergeTakedowns stores each of takedowns that is newer than etcd's, and returns all stored ones. It
-// deletes that stream's key, unless that is newer. It fails if generationKey loses generationValue.
-func (c *Client) mergeTakedowns(ctx context.Context, takedowns map[string]Takedown, generationValue string) (map[string]Takedown, error) {
-	for {
-		stored, revision, err := listValues[Takedown](ctx, c, takedownPrefix)
-		if err != nil {
-			return nil, err
-		}
-		var writes []clientv3.Op
-		for stream, takedown := range takedowns {
-			if takedown.Epoch > stored[stream].Epoch {
-				writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(takedownPrefix+stream, revision)},
-					[]clientv3.Op{clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)), buildKeyMerge(stream, StreamKey{Order: takedown.KeyOrder})}, nil))
-			}
-		}
-		if len(writes) == 0 {
-			return stored, nil
-		}
-		if err := c.endpoints.commitInGeneration(ctx, generationValue, writes); err != nil {
-			return nil, fmt.Errorf("write %d takedowns: %w", len(writes), err)
-		}
-	}
 }
 
 // clearNeedsKey fails if record succeeds a takedown and the stream has no new key. An upload that was

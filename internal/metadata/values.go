@@ -13,11 +13,16 @@ import (
 
 // listValues returns all values under prefix at one revision, by the remainder of their keys.
 func listValues[Value any](ctx context.Context, client *Client, prefix string) (values map[string]Value, revision int64, err error) {
-	entries, revision, err := client.listPrefix(ctx, prefix)
+	return listValuesAt[Value](ctx, client, prefix, 0)
+}
+
+// listValuesAt is listValues at revision, or at the current one for 0.
+func listValuesAt[Value any](ctx context.Context, client *Client, prefix string, revision int64) (map[string]Value, int64, error) {
+	entries, revision, err := client.listPrefixAt(ctx, prefix, revision)
 	if err != nil {
 		return nil, 0, fmt.Errorf("list %s: %w", prefix, err)
 	}
-	values = make(map[string]Value, len(entries))
+	values := make(map[string]Value, len(entries))
 	for _, entry := range entries {
 		if values[strings.TrimPrefix(string(entry.Key), prefix)], err = decodeValue[Value](entry.Key, entry.Value); err != nil {
 			return nil, 0, err

@@ -71,11 +71,6 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 		}
 		h.checkReplay(step)
 	}
-	for order := range uint64(2) {
-		storeKeyWithoutOrder(t, h.direct, "migrated", "key")
-		runKeyMigration(t, client, "migrated", order)
-		h.checkReplay("the migration of a key")
-	}
 	for range 2 {
 		requireSuccess(t, client.PublishWindows(t.Context(), []string{"s"}, time.Hour))
 		h.checkReplay("the publication of a window")
@@ -142,7 +137,8 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 	h.checkReplay("a fence")
 	for epoch := range uint64(2) {
 		requireSuccess(t, witness.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
-		requireSuccess(t, witness.RepublishTakedowns(t.Context(), map[string]metadata.Takedown{"removed": {Epoch: epoch + 1}}))
+		witness.GetKeyTable().MergeEntries(metadata.KeyEntries{"removed": {Takedown: metadata.Takedown{Epoch: epoch + 1}}})
+		requireSuccess(t, witness.RepublishKeys(t.Context()))
 		h.checkReplay("a write-back")
 	}
 	stop()

@@ -32,10 +32,6 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 	uploads  *health.Tracker
-	// retainedKeysFile is nil on a directory node.
-	retainedKeysFile *stateFile[*map[string]metadata.StreamKey]
-	// retainedTakedowns is the content of takedownsFileName at the start, or nil on a directory node.
-	retainedTakedowns knownTakedowns
 	// dialMember also reaches a node that the roster lacks.
 	dialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 
@@ -125,27 +121,23 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 		return err
 	}
 	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
-	var retainedKeys map[string]metadata.StreamKey
+	var keyTable []metadata.KeyTableRecord
 	var retainedHistory metadata.RetainedHistory
-	keysPath, historyPath := filepath.Join(own.dataDirectory, retainedKeysFileName), filepath.Join(own.dataDirectory, retainedHistoryFileName)
+	historyPath := filepath.Join(own.dataDirectory, retainedHistoryFileName)
 	if own.role == cluster.RoleServer {
-		if retainedKeys, err = readState[map[string]metadata.StreamKey](keysPath); err != nil {
+		if keyTable, err = readKeyTable(own.dataDirectory); err != nil {
 			return err
 		}
 		if retainedHistory, err = readState[metadata.RetainedHistory](historyPath); err != nil {
 			return err
 		}
-		if m.retainedTakedowns, err = readState[knownTakedowns](filepath.Join(own.dataDirectory, takedownsFileName)); err != nil {
-			return err
-		}
-		m.retainedKeysFile = newStateFile(keysPath, func() *map[string]metadata.StreamKey { return m.metadata.ListRetainedKeys() }, m.Logger)
-		m.addServices(m.saveRetainedKeys, func(ctx context.Context) error {
+		m.addServices(func(ctx context.Context) error {
 			return newStateFile(historyPath, m.metadata.GetRetainedHistory, m.Logger).saveChanges(ctx)
 		})
 	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: own.position, RetainedKeys: retainedKeys, RetainedTakedowns: m.retainedTakedowns, RetainedHistory: retainedHistory,
+		Position: own.position, KeyTable: keyTable, RetainedHistory: retainedHistory,
 		IsRunning: newBootProbe(peerOptions), HasStopped: newStopProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})
 	if err != nil {

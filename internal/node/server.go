@@ -45,7 +45,7 @@ type server struct {
 	storage  storageMonitor
 
 	takedowns       *takedownTable
-	heldStreamsFile *stateFile[[]ownership.HeldStream]
+	heldStreamsFile *heldStreamsFile
 }
 
 // runOnce assembles and runs a server. It calls markRegistered once the server is in the roster, and sends
@@ -107,8 +107,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
-	heldStreamsPath := filepath.Join(settings.DataDir, heldStreamsFileName)
-	heldStreams, err := readState[[]ownership.HeldStream](heldStreamsPath)
+	heldStreams, err := readHeldStreams(settings.DataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -120,13 +119,14 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
-		HeldStreams: heldStreams, SaveRecord: s.saveRecord, Takedowns: s.retainedTakedowns, MayBeTakenDown: s.mayBeTakenDown,
+		HeldStreams: heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
+		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
 		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.heldStreamsFile = newStateFile(heldStreamsPath, s.ingest.ListHeldStreams, s.Logger)
+	s.heldStreamsFile = newHeldStreamsFile(settings.DataDir, s.ingest, s.Logger)
 	s.addServices(s.heldStreamsFile.saveChanges)
 	raids := raid.New(hub)
 	s.delivery = delivery.New(delivery.Options{
@@ -173,7 +173,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
-	handler := s.enforceTakedowns(mux, filepath.Join(settings.DataDir, takedownsFileName), s.retainedTakedowns)
+	handler := s.enforceTakedowns(mux, settings.DataDir)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
 	takedownView := admin.NewTakedownView(s.self, s.metadata, s.takedowns, adminTransport)
 	handler = takedownView.NewGuard(handler)

@@ -13,9 +13,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/jsonfile"
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -23,9 +22,8 @@ import (
 // while it was stopped. See journal/etcd-rollback.md.
 const (
 	positionFileName        = "etcd-position.json"
-	heldStreamsFileName     = "held-streams.json"
-	takedownsFileName       = "takedowns.json"
-	retainedKeysFileName    = "replaced-keys.json"
+	heldStreamsFileName     = "held-streams.log"
+	keyTableFileName        = "key-table.log"
 	retainedHistoryFileName = "retained-history.json"
 	stateSaveInterval       = 500 * time.Millisecond
 )
@@ -37,20 +35,52 @@ const endedPlaylistsFileName = "ended-playlists.json"
 // worse than a lost disk.
 func readState[State any](path string) (state State, err error) {
 	state, err = jsonfile.ReadValue[State](path)
+	return state, filterReadError(err)
+}
+
+// filterReadError returns nil if err indicates an absent or a damaged state file.
+func filterReadError(err error) error {
 	if errors.Is(err, jsonfile.ErrDamaged) {
 		slog.Warn("state file ignored", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return state, fmt.Errorf("data-dir: %w", err)
+		return fmt.Errorf("data-dir: %w", err)
 	}
-	return state, nil
+	return nil
+}
+
+// writeReporter logs the failed writes of one state file, at most once a minute.
+type writeReporter struct {
+	path       string
+	logger     *slog.Logger
+	failureLog rate.Sometimes
+}
+
+func newWriteReporter(path string, logger *slog.Logger) *writeReporter {
+	return &writeReporter{path: path, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+}
+
+func (r *writeReporter) reportFailure(err error) error {
+	r.failureLog.Do(func() { r.logger.Warn("state file not saved", "path", r.path, "error", err) })
+	return fmt.Errorf("save %s: %w", r.path, err)
+}
+
+// savePeriodically calls saveState every stateSaveInterval, and a last time when ctx ends. saveState logs its failure.
+func savePeriodically(ctx context.Context, requests <-chan struct{}, saveState func() error) error {
+	for ctx.Err() == nil {
+		_ = saveState()
+		_ = timing.WaitForChange(ctx, requests, timing.GetTimeUntilTick(stateSaveInterval))
+	}
+	_ = saveState()
+	return nil
 }
 
 // stateFile keeps a copy of a changing state on disk.
 type stateFile[State any] struct {
-	path       string
-	getState   func() State
-	logger     *slog.Logger
-	failureLog rate.Sometimes
+	*writeReporter
+	getState func() State
+	// writeState makes a result of getState, or a later state, durable.
+	writeState     func(State) error
+	writeRequested chan struct{}
 
 	mu    sync.Mutex // Serializes the writes.
 	saved atomic.Pointer[State]
@@ -58,20 +88,21 @@ type stateFile[State any] struct {
 	nextWrite atomic.Pointer[chan struct{}]
 }
 
+// newStateFile returns a file that each write replaces.
 func newStateFile[State any](path string, getState func() State, logger *slog.Logger) *stateFile[State] {
-	file := &stateFile[State]{path: path, getState: getState, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}}
+	file := &stateFile[State]{
+		writeReporter: newWriteReporter(path, logger), getState: getState, writeRequested: make(chan struct{}, 1),
+		writeState: func(state State) error { return jsonfile.WriteValue(path, state) },
+	}
 	file.nextWrite.Store(new(make(chan struct{})))
 	return file
 }
 
 // saveChanges writes the state whenever it has changed, and a last time when ctx ends.
 func (f *stateFile[State]) saveChanges(ctx context.Context) error {
-	isCurrent := func(saved State) bool { return reflect.DeepEqual(saved, f.getState()) }
-	defer func() { _ = f.saveUnless(isCurrent) }()
-	for ok := true; ok; ok = timing.WaitForTick(ctx, stateSaveInterval) {
-		_ = f.saveUnless(isCurrent) // The failure is logged, and the next tick tries again.
-	}
-	return nil
+	return savePeriodically(ctx, f.writeRequested, func() error {
+		return f.saveUnless(func(saved State) bool { return reflect.DeepEqual(saved, f.getState()) })
+	})
 }
 
 // saveUnless writes the state if isSufficient rejects the saved one. Concurrent calls share a write.
@@ -86,9 +117,8 @@ func (f *stateFile[State]) saveUnless(isSufficient func(saved State) bool) error
 		return nil
 	}
 	current := f.getState()
-	if err := jsonfile.WriteValue(f.path, current); err != nil {
-		f.failureLog.Do(func() { f.logger.Warn("state file not saved", "path", f.path, "error", err) })
-		return fmt.Errorf("save %s: %w", f.path, err)
+	if err := f.writeState(current); err != nil {
+		return f.reportFailure(err)
 	}
 	f.saved.Store(&current)
 	close(*f.nextWrite.Swap(new(make(chan struct{}))))
@@ -103,34 +133,11 @@ func (f *stateFile[State]) waitUntilSaved(ctx context.Context, isSufficient func
 		if saved := f.saved.Load(); saved != nil && isSufficient(*saved) {
 			return nil
 		}
+		notify.SendSignal(f.writeRequested)
 		select {
 		case <-nextWrite:
 		case <-ctx.Done():
 			return fmt.Errorf("wait for a write of %s: %w", f.path, ctx.Err())
 		}
 	}
-}
-
-// saveRetainedKeys keeps m.retainedKeysFile current. A restore discards the node's memory, so the last write then includes the keys in use.
-func (m *member) saveRetainedKeys(ctx context.Context) error {
-	fileContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		if errors.Is(context.Cause(ctx), metadata.ErrRestored) {
-			m.metadata.RetainKeysInUse()
-		}
-		cancel()
-	})
-	return m.retainedKeysFile.saveChanges(fileContext)
-}
-
-// saveRecord implements ingest.Options.SaveRecord.
-func (s *server) saveRecord(stream string, epoch uint64) error {
-	return s.heldStreamsFile.saveUnless(func(saved []ownership.HeldStream) bool {
-		for index := range saved {
-			if record := &saved[index].Record; record.Stream == stream {
-				return record.Epoch >= epoch
-			}
-		}
-		return false
-	})
 }

@@ -2,99 +2,76 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 )
 
-// knownTakedowns has the takedowns that a server has seen, by stream. It keeps them on disk, because
-// etcd may lose them while every server is stopped.
-type knownTakedowns = map[string]metadata.Takedown
-
-// takedownTable has the takedowns that a server has applied. It is safe for concurrent use.
+// takedownTable connects the key table of a server to its services and its disk. It is safe for concurrent use.
 type takedownTable struct {
 	server *server
-	mu     sync.Mutex // Serializes ApplyTakedowns.
-	// appliedEpochs is empty until the services run.
-	appliedEpochs map[string]uint64
-	// known is replaced and never modified.
-	known atomic.Pointer[knownTakedowns]
-	file  *stateFile[*knownTakedowns]
+	file   *stateFile[uint64]
+	// enforced is closed once the services apply each takedown of the key table.
+	enforced chan struct{}
 }
 
-// ApplyTakedowns applies the newest takedown of each stream in t.known and added. A later one may have the same LastNumber.
-func (t *takedownTable) ApplyTakedowns(added knownTakedowns) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	known := make(knownTakedowns)
-	for _, takedowns := range []knownTakedowns{*t.known.Load(), added} {
-		for stream, takedown := range takedowns {
-			if takedown.Epoch > known[stream].Epoch {
-				known[stream] = takedown
-			}
-		}
-	}
-	for stream, takedown := range known {
-		if takedown.Epoch > t.appliedEpochs[stream] {
-			t.appliedEpochs[stream] = takedown.Epoch
-			t.server.hub.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
-			t.server.ingest.ApplyTakedown(stream, takedown)
-		}
-	}
-	t.known.Store(&known)
+// ApplyTakedowns implements admin.TakedownTable.
+func (t *takedownTable) ApplyTakedowns(added map[string]metadata.Takedown) {
+	t.server.metadata.GetKeyTable().MergeEntries(metadata.BuildKeyEntries(nil, added))
 }
 
 // GetTakedowns implements admin.TakedownTable.
-func (t *takedownTable) GetTakedowns() knownTakedowns { return *t.known.Load() }
+func (t *takedownTable) GetTakedowns() map[string]metadata.Takedown {
+	return t.server.metadata.GetKeyTable().ListTakedowns()
+}
 
 // ApplyRevocation implements admin.Recipient.
 func (t *takedownTable) ApplyRevocation(revocation metadata.Revocation) error {
-	err := t.server.metadata.ApplyRevocation(revocation)
-	if err == nil && revocation.Takedown.Epoch > (*t.known.Load())[revocation.Stream].Epoch {
-		t.ApplyTakedowns(knownTakedowns{revocation.Stream: revocation.Takedown})
+	if !notify.IsClosed(t.enforced) {
+		return errors.New("the server has not applied its stored takedowns yet")
 	}
-	return err
+	return t.server.metadata.ApplyRevocation(revocation)
 }
 
 // SaveRevocation implements admin.Recipient.
-func (t *takedownTable) SaveRevocation(ctx context.Context, revocation metadata.Revocation) error {
-	stream := revocation.Stream
-	t.server.metadata.RetainKey(stream, revocation.Key)
-	err := t.server.retainedKeysFile.waitUntilSaved(ctx, func(saved *map[string]metadata.StreamKey) bool {
-		return (*saved)[stream].Order >= revocation.Key.Order
-	})
-	if err != nil || revocation.Takedown.Epoch == 0 {
-		return err
+func (t *takedownTable) SaveRevocation(ctx context.Context, _ metadata.Revocation) error {
+	if t.server.metadata.IsHistoryLost() { // The revocation may be from an old copy of etcd, whose keys the table outranks.
+		return metadata.ErrHistoryLost
 	}
-	return t.waitUntilEpochSaved(ctx, stream, revocation.Takedown.Epoch)
-}
-
-// waitUntilEpochSaved returns nil once the disk has a takedown of stream with epoch or a later one.
-func (t *takedownTable) waitUntilEpochSaved(ctx context.Context, stream string, epoch uint64) error {
-	return t.file.waitUntilSaved(ctx, func(saved *knownTakedowns) bool { return (*saved)[stream].Epoch >= epoch })
+	return t.waitUntilSaved(ctx)
 }
 
 // HoldsStream implements admin.Recipient.
 func (t *takedownTable) HoldsStream(stream string) bool {
-	return slices.ContainsFunc(t.server.ingest.ListHeldStreams(), func(held ownership.HeldStream) bool { return held.Record.Stream == stream })
+	_, isHeld := t.server.ingest.GetHeldStream(stream)
+	return isHeld
+}
+
+// enforceTable makes the services apply each takedown of the key table, until ctx ends.
+func (t *takedownTable) enforceTable(ctx context.Context) {
+	t.server.metadata.GetKeyTable().ObserveTakedowns(ctx, func(takedowns map[string]metadata.Takedown) {
+		for stream, takedown := range takedowns {
+			t.server.hub.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
+			t.server.ingest.ApplyTakedown(stream, takedown)
+		}
+	})
+	close(t.enforced)
 }
 
 // enforceTakedowns returns a handler that holds requests until the server knows every takedown. Its
-// disk may have segments that were taken down while it was stopped. stored is the content of path.
-func (s *server) enforceTakedowns(next http.Handler, path string, stored knownTakedowns) http.Handler {
-	table, loaded := &takedownTable{server: s, appliedEpochs: make(map[string]uint64)}, make(chan struct{})
-	table.known.Store(&stored)
-	closeLoaded := sync.OnceFunc(func() { close(loaded) })
-	table.file = newStateFile(path, table.known.Load, s.Logger)
+// disk may have segments that were taken down while it was stopped.
+func (s *server) enforceTakedowns(next http.Handler, dataDirectory string) http.Handler {
+	table := &takedownTable{server: s, file: newKeyTableFile(dataDirectory, s.metadata.GetKeyTable(), s.Logger), enforced: make(chan struct{})}
+	loaded := make(chan struct{})
 	s.addServices(table.file.saveChanges, func(ctx context.Context) error {
-		s.metadata.WatchTakedowns(ctx, func(listed knownTakedowns) { table.ApplyTakedowns(listed); closeLoaded() })
+		table.enforceTable(ctx)
+		closeLoaded := sync.OnceFunc(func() { close(loaded) })
+		s.metadata.WatchTakedowns(ctx, func(map[string]metadata.Takedown) { closeLoaded() })
 		return nil
 	})
 	s.takedowns = table
@@ -139,15 +116,8 @@ func (s *server) mayBeTakenDown(number uint64) bool {
 	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.NumberFloor)
 }
 
-// waitUntilSaved returns nil once the disk has each takedown that is known at the call.
+// waitUntilSaved returns nil once the disk has each entry that the key table has at the call.
 func (t *takedownTable) waitUntilSaved(ctx context.Context) error {
-	for stream, takedown := range *t.known.Load() {
-		if t.server.retainedTakedowns[stream].Epoch >= takedown.Epoch {
-			continue
-		}
-		if err := t.waitUntilEpochSaved(ctx, stream, takedown.Epoch); err != nil {
-			return err
-		}
-	}
-	return nil
+	changeCount := t.server.metadata.GetKeyTable().GetChangeCount()
+	return t.file.waitUntilSaved(ctx, func(savedCount uint64) bool { return savedCount >= changeCount })
 }

@@ -262,7 +262,7 @@ func TestBothHoldersStoreTheRecordBeforeTheFirstAcknowledgement(t *testing.T) {
 			t.Fatalf("PUT %s = %d %.200q %v, expected 201", uploadURL, status, body, err)
 		}
 		for _, id := range servers {
-			records, err := os.ReadFile(filepath.Join(c.GetNode(id).DataDir, "held-streams.json"))
+			records, err := os.ReadFile(filepath.Join(c.GetNode(id).DataDir, "held-streams.log"))
 			if err != nil || !strings.Contains(string(records), stream) {
 				t.Errorf("records on the disk of %s = %.80q, %v, expected one of %s", id, records, err, stream)
 			}

@@ -35,7 +35,7 @@ func checkEndListAfterRestart(t *testing.T, changesServer bool) {
 	if changesServer {
 		stream := c.GetStream("show")
 		for _, holder := range []string{stream.Owner, stream.Backup} {
-			waitForStateFile(t, c, holder, "held-streams.json", "return_deadline", true)
+			waitForStateFile(t, c, holder, "held-streams.log", "return_deadline", true)
 		}
 	}
 	ids := c.ListIDs(cluster.RoleServer)

@@ -42,7 +42,7 @@ func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
 				case "takedown":
 					waitForStatus(t, http.StatusNoContent, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
 					for _, id := range []string{stream.Owner, stream.Backup} {
-						waitForStateFile(t, c, id, "held-streams.json", "show", stoppedIDs != nil)
+						waitForStateFile(t, c, id, "held-streams.log", map[bool]string{true: `"show":{`, false: `"show":null`}[stoppedIDs != nil], true)
 					}
 				case "unconfirmed takedown":
 					waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")

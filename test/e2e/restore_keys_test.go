@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -21,17 +20,11 @@ func TestStoredTakedownRevokesItsKeyAfterARestore(t *testing.T) {
 	c.RunCommand("etcd", "backup", backupPath)
 	c.RunCommand("takedown", "show")
 	for _, id := range c.ListIDs(cluster.RoleServer) {
-		waitForStateFile(t, c, id, "takedowns.json", "show", true)
+		waitForStateFile(t, c, id, "key-table.log", "show", true)
 	}
 	ids := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
-	servers := c.ListNodes(cluster.RoleServer, cluster.AllRegions)
 	for _, id := range append([]string{etcdID}, ids...) {
 		c.KillNode(id)
-	}
-	for _, server := range servers { // A server that joins after the takedown has no entry in this file.
-		if err := os.Remove(filepath.Join(server.DataDir, "replaced-keys.json")); err != nil {
-			t.Fatal(err)
-		}
 	}
 	c.ReplaceDisk(etcdID, t.TempDir())
 	c.RestartNodes(etcdID)

@@ -53,7 +53,7 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, i
 	}
 	c.KillNode(holder.ID)
 
-	stateFileName, directoryID := "takedowns.json", c.ListIDs(cluster.RoleDirectory)[0]
+	stateFileName, directoryID := "key-table.log", c.ListIDs(cluster.RoleDirectory)[0]
 	if expectedStatus == http.StatusGone {
 		c.RunCommand("takedown", "show")
 	} else {

@@ -39,7 +39,7 @@ func TestRestoreOnTheVolumeOfAnEarlierFenceKeepsTheNumberOfARetry(t *testing.T) 
 	formerOwner := c.GetStream("chess").Owner
 	rightVolume := switchEtcdVolume(t, c, t.TempDir(), listMembersExcept(c), 1)
 	repeatUpload(t, c.GetNode(formerOwner).URL, key, "a", 1)
-	waitForStateFile(t, c, formerOwner, "held-streams.json", `"idle_number":2`, true) // The file is now from 5 s after the fence.
+	waitForStateFile(t, c, formerOwner, "held-streams.log", `"idle_number":2`, true) // The file is now from 5 s after the fence.
 	c.KillNode(formerOwner)
 
 	wrongVolume := switchEtcdVolume(t, c, rightVolume, listMembersExcept(c, formerOwner), 0)

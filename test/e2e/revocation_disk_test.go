@@ -15,21 +15,22 @@ import (
 func TestRevocationIsAcknowledgedOnceOneServerHasItOnDisk(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		method, path, fileName string
-		successStatus          int
+		method, path  string
+		successStatus int
 	}{
-		"replacement":     {http.MethodPost, "/key", "replaced-keys.json", http.StatusOK},
-		"takedown":        {http.MethodDelete, "", "takedowns.json", http.StatusNoContent},
-		"key of takedown": {http.MethodDelete, "", "replaced-keys.json", http.StatusNoContent},
+		"replacement": {http.MethodPost, "/key", http.StatusOK},
+		"takedown":    {http.MethodDelete, "", http.StatusNoContent},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{Regions: 1})
 			var paths []string
 			for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
-				path := filepath.Join(server.DataDir, test.fileName)
-				// A directory with the name of the temporary file fails each write.
+				path := filepath.Join(server.DataDir, "key-table.log")
+				// Without the file each append fails, and a directory with the name of the temporary file fails each snapshot.
+				waitForStateFile(t, c, server.ID, "key-table.log", "cursor", true)
 				testwait.WaitUntil(t, progressTimeout, func() error { return os.Mkdir(path+".tmp", 0o700) })
+				requireNoError(t, os.Remove(path))
 				paths = append(paths, path)
 			}
 			checkCall := func(expected int) {

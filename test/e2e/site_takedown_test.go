@@ -156,7 +156,7 @@ func checkTakedownAfterEtcdLoss(t *testing.T, restartsServers bool) {
 	if restartsServers {
 		for _, server := range c.ListNodes(cluster.RoleServer, cluster.AllRegions) {
 			testwait.WaitUntil(t, progressTimeout, func() error {
-				if content, err := os.ReadFile(filepath.Join(server.DataDir, "takedowns.json")); !strings.Contains(string(content), "show") {
+				if content, err := os.ReadFile(filepath.Join(server.DataDir, "key-table.log")); !strings.Contains(string(content), "show") {
 					return fmt.Errorf("server %s has not stored the takedown: %w", server.ID, err)
 				}
 				return nil

@@ -18,7 +18,7 @@ func TestServerExitsWhileAWriteIsStalled(t *testing.T) {
 	for _, id := range ids {
 		c.KillNode(id)
 		// A FIFO without a reader blocks the first write of the state file.
-		path := filepath.Join(c.GetNode(id).DataDir, "held-streams.json.tmp")
+		path := filepath.Join(c.GetNode(id).DataDir, "held-streams.log.tmp")
 		_ = syscall.Unlink(path) // It exists only if the kill has interrupted a write.
 		if err := syscall.Mkfifo(path, 0o600); err != nil {
 			t.Fatal(err)

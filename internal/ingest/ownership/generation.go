@@ -107,19 +107,33 @@ type streamNumber struct {
 }
 
 // ListHeldStreams returns the streams whose newest known record names this server.
-func (n *Node) ListHeldStreams() []HeldStream {
-	var held []HeldStream
+func (n *Node) ListHeldStreams() (heldStreams []HeldStream) {
 	for _, s := range n.streams {
-		switch {
-		case !s.access.known && s.heldBeforeStart != nil:
-			held = append(held, *s.heldBeforeStart)
-		case s.role == roleOwner && s.hasPartnerFailed():
-			held = append(held, s.buildHeldStream(s.tail.Number))
-		case !s.record.Retired && s.isNamedIn(s.record):
-			held = append(held, s.buildHeldStream(0))
+		if held, isHeld := s.getHeldStream(); isHeld {
+			heldStreams = append(heldStreams, held)
 		}
 	}
-	return held
+	return heldStreams
+}
+
+// GetHeldStream returns the element of ListHeldStreams for the stream name.
+func (n *Node) GetHeldStream(name string) (held HeldStream, isHeld bool) {
+	if s := n.streamsByName[name]; s != nil {
+		return s.getHeldStream()
+	}
+	return HeldStream{}, false
+}
+
+func (s *stream) getHeldStream() (held HeldStream, isHeld bool) {
+	switch {
+	case !s.access.known && s.heldBeforeStart != nil:
+		return *s.heldBeforeStart, true
+	case s.role == roleOwner && s.hasPartnerFailed():
+		return s.buildHeldStream(s.tail.Number), true
+	case !s.record.Retired && s.isNamedIn(s.record):
+		return s.buildHeldStream(0), true
+	}
+	return HeldStream{}, false
 }
 
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.

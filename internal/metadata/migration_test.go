@@ -1,7 +1,6 @@
 package metadata_test
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -20,44 +19,31 @@ import (
 // storeKeyWithoutOrder writes the digest of key as 074a7c2 does.
 func storeKeyWithoutOrder(t *testing.T, etcd *clientv3.Client, stream, key string) {
 	t.Helper()
-	digest := sha256.Sum256([]byte(key))
-	_, err := etcd.Put(t.Context(), "/bitlark/keys/"+stream, fmt.Sprintf(`{"version":1,"value":%q}`, base64.StdEncoding.EncodeToString(digest[:])))
+	_, err := etcd.Put(t.Context(), "/bitlark/keys/"+stream, fmt.Sprintf(`{"version":1,"value":%q}`, base64.StdEncoding.EncodeToString(computeDigest(key))))
 	requireSuccess(t, err)
 }
 
-// runKeyMigration requires that the migration returns, with an order of stream above previousOrder.
-func runKeyMigration(t *testing.T, client *metadata.Client, stream string, previousOrder uint64) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	requireSuccess(t, client.RunKeyMigration(ctx))
-	if current, err := client.ReadRevocation(ctx, stream); err != nil || current.Key.Order <= previousOrder {
-		t.Fatalf("key after the migration = %+v, %v; expected an order above %d", current.Key, err, previousOrder)
-	}
-}
-
-func TestKeyOfAnEarlierReleaseOutranksItsPredecessor(t *testing.T) {
+func TestCurrentKeyWithoutAnOrderOutranksTheBackupOfItsRelease(t *testing.T) {
 	t.Parallel()
 	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
 	k.options = k.etcd.NewOptions(t, newMember("a"))
-	for _, step := range []string{"start", "key", "key", "stop"} {
-		k.runStep(step)
-	}
-	stale := k.options.RetainedKeys
+	k.backup = metadata.Backup{Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": computeDigest("revoked")}}
 	storeKeyWithoutOrder(t, openMaintenance(t, k.etcd).GetEtcdClient(), "s", "current")
-	k.runStep("start")
-	runKeyMigration(t, k.server, "s", stale["s"].Order)
-	k.runStep("backup")
-	k.runStep("stop")
-	k.options.RetainedKeys = stale // Those of a server that has missed the change.
-	for _, step := range []string{"loss", "start", "fence", "stop", "restore", "start"} {
+	k.startServer()
+	requireSuccess(t, k.server.SyncKeyTable(t.Context()))
+	for _, step := range []string{"stop", "loss", "start", "fence", "stop", "restore", "start"} {
 		k.runStep(step)
 	}
-	for key, expected := range map[string]error{"current": nil, k.keys[1]: metadata.ErrInvalidKey} {
+	for key, expected := range map[string]error{"current": nil, "revoked": metadata.ErrInvalidKey} {
 		if actual := k.server.VerifyKey(t.Context(), "s", key); !errors.Is(actual, expected) {
 			t.Errorf("key %q = %v, expected %v", key, actual, expected)
 		}
 	}
+}
+
+func computeDigest(key string) []byte {
+	digest := sha256.Sum256([]byte(key))
+	return digest[:]
 }
 
 func TestRestoreRevivesNeitherOfTwoKeysWithoutAnOrder(t *testing.T) {
