@@ -72,6 +72,9 @@ func TestRestoreRevivesNeitherOfTwoKeysWithoutAnOrder(t *testing.T) {
 					k.runStep(step)
 				}
 			}
+			if k.backup.KeyOrders["s"] == 1 { // Only a later release gives a key of 074a7c2 this order.
+				k.backup.KeyOrders = nil
+			}
 			for range 2 { // An interrupted restore is repeated. One of an unfenced etcd waits for the lease of the stopped server.
 				var result metadata.RestoreResult
 				maintenance := openMaintenance(t, k.etcd)

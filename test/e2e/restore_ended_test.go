@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"bitlark.example/bitlark/internal/jsonfile"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -19,6 +21,21 @@ func waitForStateFile(t *testing.T, c *testcluster.Cluster, id, name, text strin
 			return fmt.Errorf("%s of %s = %q, expected it to contain %q: %v: %w", name, id, content, text, expected, err)
 		}
 		return nil
+	})
+}
+
+// waitForHeldStream waits until the disk of server id has a record of stream, or lacks one.
+func waitForHeldStream(t *testing.T, c *testcluster.Cluster, id, stream string, expected bool) {
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		records, err := jsonfile.ReadLog[map[string]any](filepath.Join(c.GetNode(id).DataDir, "held-streams.log"))
+		heldStreams := make(map[string]any)
+		for _, changes := range records {
+			maps.Copy(heldStreams, changes)
+		}
+		if actual := heldStreams[stream] != nil; err == nil && actual != expected {
+			return fmt.Errorf("%s has a record of stream %q: %v, expected %v", id, stream, actual, expected)
+		}
+		return err
 	})
 }
 
@@ -42,7 +59,7 @@ func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
 				case "takedown":
 					waitForStatus(t, http.StatusNoContent, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
 					for _, id := range []string{stream.Owner, stream.Backup} {
-						waitForStateFile(t, c, id, "held-streams.log", map[bool]string{true: `"show":{`, false: `"show":null`}[stoppedIDs != nil], true)
+						waitForHeldStream(t, c, id, "show", stoppedIDs != nil)
 					}
 				case "unconfirmed takedown":
 					waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
