@@ -8,6 +8,8 @@ listen: :8081
 public-url: http://THIS_HOST:8081
 peer-listen: :7071
 peer-address: THIS_HOST:7071
+# Give servers that can fail together one name, such as that of their machine or rack. The default is the host of peer-address.
+# failure-domain: rack-1
 etcd-endpoints: [https://HOST_A:2379, https://HOST_B:2379, https://HOST_C:2379]
 secret-file: /etc/bitlark/cluster-secret
 

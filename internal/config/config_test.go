@@ -67,6 +67,7 @@ func TestErrorNamesTheKey(t *testing.T) {
 		"listen:":                  `listen is ""`,
 		"private-streams: [Paid]":  `private-streams has "Paid"`,
 		"private-streams: paid-*":  "playback-secret-file",
+		"failure-domain: Rack 1":   `failure-domain is "Rack 1"`,
 		"drain-timeout: 90":        "drain-timeout",
 		"max-bitrate-mbps: NaN":    "max-bitrate-mbps",
 		"---\nlisten: localhost:1": "more than one",

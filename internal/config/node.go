@@ -62,6 +62,8 @@ type Server struct {
 	MaxSlotsPerAddress int     `help:"Viewer slots that one client address may hold on this server; 0 is unlimited. Loopback is exempt." default:"256"`
 
 	DrainTimeout time.Duration `help:"How long SIGTERM waits for the handover before the server exits anyway." default:"90s"`
+
+	FailureDomain string `help:"Name of the servers that can fail together, such as a machine, rack or zone. A segment's two copies, and a stream's voters, are in different ones. Default: the host of peer-address."`
 }
 
 // Directory holds the settings of a directory node.
@@ -143,6 +145,7 @@ func (s Server) CheckSettings() error {
 	return errors.Join(
 		s.checkNode(),
 		checkRequired("data-dir", s.DataDir),
+		checkFailureDomain(s.FailureDomain),
 		checkRange("capacity-mbps", s.CapacityMbps, 1e-6, 1e7),
 		checkRange("max-bitrate-mbps", s.MaxBitrateMbps, 1e-6, 1e4),
 		checkRange("max-slots-per-address", s.MaxSlotsPerAddress, 0, 1<<30),

@@ -52,6 +52,7 @@ type member struct {
 type identity struct {
 	role          cluster.Role
 	capacityBps   int64
+	failureDomain string
 	dataDirectory string
 	// position is metadata.Options.Position.
 	position metadata.Position
@@ -65,15 +66,16 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		publicAddress: settings.Listen,
 		isRecovering:  func() bool { return false },
 		self: cluster.Member{
-			ID:          cluster.NodeID(settings.ID),
-			Role:        own.role,
-			Region:      settings.Region,
-			Coordinates: cluster.Coordinates{Latitude: settings.Latitude, Longitude: settings.Longitude},
-			BootID:      cluster.BootID(rand.Uint64()),
-			PublicURL:   strings.TrimSuffix(settings.PublicURL, "/"),
-			PeerAddress: settings.PeerAddress,
-			CapacityBps: own.capacityBps,
-			Live:        true,
+			ID:            cluster.NodeID(settings.ID),
+			Role:          own.role,
+			Region:        settings.Region,
+			Coordinates:   cluster.Coordinates{Latitude: settings.Latitude, Longitude: settings.Longitude},
+			BootID:        cluster.BootID(rand.Uint64()),
+			PublicURL:     strings.TrimSuffix(settings.PublicURL, "/"),
+			PeerAddress:   settings.PeerAddress,
+			CapacityBps:   own.capacityBps,
+			FailureDomain: own.failureDomain,
+			Live:          true,
 		},
 	}
 	m.uploads = health.NewTracker(m.self.ID, m.Logger)

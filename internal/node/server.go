@@ -58,7 +58,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 	if err != nil {
 		return err
 	}
-	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), settings.DataDir, position}, settings.Node, environment)
+	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), settings.FailureDomain, settings.DataDir, position}, settings.Node, environment)
 	if err != nil {
 		return err
 	}
