@@ -70,9 +70,15 @@ Show the cluster, create a stream key, and publish a file with it:
   export BITLARK_URL=%[1]s BITLARK_ADMIN_TOKEN_FILE=%[2]s
   bitlark status
   ffmpeg -re -i video.mp4 -c copy -f mpegts - | BITLARK_STREAM_KEY=$(bitlark key mine) bitlark publish mine
-
-Press Ctrl-C to stop.
 `, url, tokenPath)
+	if len(manifest.RTMPURLs) > 0 {
+		fmt.Printf(`
+Or go live from OBS (Settings, Stream, Service: Custom), and open %s/watch/mine
+  Server:      %s  (or %s)
+  Stream Key:  the output of: echo "mine.$(bitlark key mine)"
+`, url, manifest.RTMPURLs[0], manifest.SRTURLs[0])
+	}
+	fmt.Println("\nPress Ctrl-C to stop.")
 }
 
 func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

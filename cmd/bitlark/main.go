@@ -33,6 +33,7 @@ type commands struct {
 	Remove       RemoveCommand       `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
 	Server       ServerCommand       `cmd:"" help:"Run a server, which saves and delivers segments."`
 	Directory    DirectoryCommand    `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
+	Ingress      IngressCommand      `cmd:"" help:"Run an ingress, which receives RTMP and SRT from encoders."`
 	Metadata     MetadataCommand     `cmd:"" help:"Run an embedded etcd member."`
 	Etcd         EtcdCommand         `cmd:"" help:"Initialize a new cluster, back up and restore etcd, and change its members."`
 	Version      VersionCommand      `cmd:"" help:"Print the version."`

@@ -24,6 +24,8 @@ type Options struct {
 	TLS                  bool     `help:"Serve HTTPS on every public port, with a certificate whose authority is ca_file in cluster.json." name:"tls"`
 	ServerFlag           []string `help:"Extra flag for each server, as --server-flag=--name=value." sep:"none"`
 	DirectoryFlag        []string `help:"Extra flag for each directory node." sep:"none"`
+	IngressFlag          []string `help:"Extra flag for each ingress." sep:"none"`
+	NoIngress            bool     `help:"Do not start an ingress in each region."`
 }
 
 const (
@@ -72,18 +74,19 @@ func (l *layout) buildManifest() (Manifest, error) {
 		return Manifest{}, err
 	}
 	manifest := Manifest{AdminToken: adminToken}
-	scheme, commonFlags := "http://", []string{"--secret-file=" + secretPath}
+	scheme := "http://"
+	var certificateFlags, ingressAddresses []string
 	if l.options.TLS {
 		files, err := PrepareCertificate(l.options.DataDir)
 		if err != nil {
 			return Manifest{}, err
 		}
 		scheme, manifest.CAFile = "https://", files.Authority
-		commonFlags = append(commonFlags, "--tls-cert-file="+files.Certificate, "--tls-key-file="+files.Key)
+		certificateFlags = []string{"--tls-cert-file=" + files.Certificate, "--tls-key-file=" + files.Key}
 	}
 	addNode := func(role cluster.Role, id, region, address string, flags ...string) {
 		dataDirectory := filepath.Join(l.options.DataDir, id)
-		argv := append([]string{l.executable, string(role), "--id=" + id, "--listen=" + address}, commonFlags...)
+		argv := append([]string{l.executable, string(role), "--id=" + id, "--listen=" + address, "--secret-file=" + secretPath}, certificateFlags...)
 		if role != cluster.RoleDirectory {
 			argv = append(argv, "--data-dir="+dataDirectory)
 		}
@@ -105,9 +108,13 @@ func (l *layout) buildManifest() (Manifest, error) {
 			"--etcd-endpoints=" + clientURL,
 		}, flags...)...)
 	}
-	directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
 	serverFlags := append([]string{fmt.Sprintf("--capacity-mbps=%v", l.options.ServerCapacityMbps)}, l.options.ServerFlag...)
 	for regionIndex := range l.options.Regions {
+		directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
+		if !l.options.NoIngress {
+			ingressAddresses = append(ingressAddresses, l.allocateAddress())
+			directoryFlags = append(directoryFlags, "--ingress-urls=http://"+ingressAddresses[regionIndex])
+		}
 		for index := range l.options.DirectoriesPerRegion {
 			address := l.allocateAddress()
 			if len(manifest.DirectoryURLs) == 0 && l.options.Port != 0 {
@@ -120,7 +127,10 @@ func (l *layout) buildManifest() (Manifest, error) {
 			addMember(cluster.RoleServer, regionIndex, index, l.allocateAddress(), serverFlags...)
 		}
 	}
-	return manifest, l.err
+	if !l.options.NoIngress {
+		err = l.addIngresses(&manifest, ingressAddresses, certificateFlags)
+	}
+	return manifest, errors.Join(l.err, err)
 }
 
 func (l *layout) allocateAddress() (address string) {

@@ -21,6 +21,12 @@ type Manifest struct {
 	Nodes         []Node   `json:"nodes"`
 	// CAFile is the PEM authority of the nodes' certificate, or "" without Options.TLS.
 	CAFile string `json:"ca_file,omitempty"`
+	// RTMPURLs, SRTURLs and, with Options.TLS, RTMPSURLs have the ingress of each region.
+	RTMPURLs  []string `json:"rtmp_urls,omitempty"`
+	RTMPSURLs []string `json:"rtmps_urls,omitempty"`
+	SRTURLs   []string `json:"srt_urls,omitempty"`
+	// SRTPassphrase is optional for callers.
+	SRTPassphrase string `json:"srt_passphrase,omitempty"`
 
 	etcdAccess config.EtcdAccess
 }
@@ -55,9 +61,11 @@ func ReadManifest(dataDirectory string) (Manifest, error) {
 func (m Manifest) ListRegions() []string {
 	var regions []string
 	for _, node := range m.Nodes {
-		regions = append(regions, node.Region)
+		if !slices.Contains(regions, node.Region) {
+			regions = append(regions, node.Region)
+		}
 	}
-	return slices.Compact(regions)
+	return regions
 }
 
 // GetAdminTokenPath returns the file that holds the admin token.

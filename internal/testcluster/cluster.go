@@ -42,6 +42,8 @@ type Options struct {
 	TLS bool
 	// Demo broadcasts real video as the stream "demo".
 	Demo bool
+	// Ingress starts an ingress in each region.
+	Ingress bool
 	// DataDirectory defaults to a temporary directory.
 	DataDirectory string
 	// BinaryPath is the bitlark command of all nodes. It defaults to that of the work tree.
@@ -73,6 +75,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		fmt.Sprint("--directories-per-region=", cmp.Or(options.DirectoriesPerRegion, 1)),
 		fmt.Sprint("--server-capacity-mbps=", cmp.Or(options.ServerCapacityMbps, 25000)),
 		fmt.Sprint("--no-demo=", !options.Demo),
+		fmt.Sprint("--no-ingress=", !options.Ingress),
 	}
 	if options.TLS {
 		argv = append(argv, "--tls")

@@ -32,7 +32,8 @@ const (
 // has the measured node. The measured server is thus a replica of every stream.
 func (t *trial) runBitlark(ctx context.Context) error {
 	options := devcluster.Options{
-		DataDir: filepath.Join(t.directory, "cluster"), Regions: 2, ServersPerRegion: 1, DirectoriesPerRegion: 1, ServerCapacityMbps: 25000,
+		NoIngress: true,
+		DataDir:   filepath.Join(t.directory, "cluster"), Regions: 2, ServersPerRegion: 1, DirectoriesPerRegion: 1, ServerCapacityMbps: 25000,
 	}
 	return devcluster.RunCluster(ctx, t.executable, options, func(manifest devcluster.Manifest) error {
 		var publishers sync.WaitGroup

@@ -1,0 +1,39 @@
+package ingress
+
+import "time"
+
+const (
+	// bitrateWindow is the media time over which the bitrate is averaged. It is the buffer of a player.
+	bitrateWindow = 6 * time.Second
+	// bitrateMargin covers the container's overhead over the metadata.
+	bitrateMargin = 1.1
+	// bitrateStep is the least factor of a rise, each of which is a write to etcd.
+	bitrateStep = 1.2
+)
+
+// bitrateEstimator derives the bitrate that servers reserve for each viewer. It never falls.
+type bitrateEstimator struct {
+	reservedBps int64
+	// windowBits and windowSeconds describe the recent segments.
+	windowBits, windowSeconds float64
+}
+
+// declareBitrate also fills an empty window, so that an encoder's initial burst does not raise the estimate.
+func (e *bitrateEstimator) declareBitrate(bitrateBps int64) {
+	if e.windowSeconds == 0 {
+		e.windowBits, e.windowSeconds = float64(bitrateBps)*bitrateWindow.Seconds(), bitrateWindow.Seconds()
+	}
+	e.reservedBps = max(e.reservedBps, int64(float64(bitrateBps)*bitrateMargin))
+}
+
+// addSegment returns the bitrate to declare with that segment.
+func (e *bitrateEstimator) addSegment(size int, duration time.Duration) int64 {
+	if remainder := max(bitrateWindow-duration, 0).Seconds(); e.windowSeconds > remainder {
+		e.windowBits, e.windowSeconds = e.windowBits*remainder/e.windowSeconds, remainder
+	}
+	e.windowBits, e.windowSeconds = e.windowBits+float64(8*size), e.windowSeconds+duration.Seconds()
+	if measuredBps := e.windowBits / max(e.windowSeconds, 1); measuredBps > float64(e.reservedBps) {
+		e.reservedBps = int64(max(measuredBps*bitrateMargin, float64(e.reservedBps)*bitrateStep))
+	}
+	return e.reservedBps
+}

@@ -1,0 +1,12 @@
+// Package ingress publishes the frames of encoders' connections to the cluster. Its subpackages implement the protocols.
+//
+// An ingress is an ordinary publisher: it has no disk, no cluster secret and no knowledge of stream keys. Each connection
+// is one broadcast, and has three goroutines. The reader parses and cuts, the uploader saves, and the third sends heartbeats.
+// The invariants are:
+//
+//   - No media is read before the cluster has accepted the key.
+//   - The reader never waits for the cluster, so a failover does not reach the encoder.
+//   - The uploader skips no segment. If one is unsaved for client.DefaultMaxBacklog, the connection closes.
+//   - Only the encoder's clean stop ends the broadcast. After any other end, viewers wait for its next connection.
+//   - The broadcast is active only while frames arrive, so the cluster can replace that of a half-open connection.
+package ingress

@@ -1,0 +1,83 @@
+package ingress
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/broadcast"
+	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/media/segmenter"
+)
+
+const (
+	partDuration = 500 * time.Millisecond
+	// frameTimeout closes a connection that sends no frame, whatever else it sends.
+	frameTimeout = 15 * time.Second
+	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished segment of a connection
+	// that broke earlier is discarded, because it could follow the segments of the encoder's next connection.
+	maxTailAge = 1500 * time.Millisecond
+)
+
+// receiver is the Sink of a session. Only the goroutine that reads the connection uses it.
+type receiver struct {
+	*session
+	uploads   *uploader
+	segmenter *segmenter.Segmenter
+	// segmenterError is the error after which the segmenter is not usable.
+	segmenterError    error
+	frameTimer        *time.Timer
+	frameAt           time.Time
+	hasNewFrame       atomic.Bool
+	hasFrameSinceLoss bool
+}
+
+func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
+	pacer := broadcast.NewPacer()
+	return &receiver{session: s, uploads: uploads, segmenter: segmenter.New(segmenter.Options{
+		SegmentDuration: s.options.SegmentDuration, PartDuration: partDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
+		EmitPart: func(part segmenter.Part) error {
+			pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.
+			return uploads.addPart(part)
+		},
+	})}
+}
+
+// receiveMedia returns nil after a clean stop.
+func (r *receiver) receiveMedia(ctx context.Context) error {
+	r.frameTimer = time.AfterFunc(frameTimeout, func() { r.cancel(fmt.Errorf("%w: no decodable frame for %v", errTimeout, frameTimeout)) })
+	err := recoverPanic(func() error { return r.connection.ReceiveMedia(r) })
+	if r.frameTimer.Stop(); errors.Is(err, errInternal) || r.segmenterError != nil {
+		return err
+	}
+	if err != nil {
+		if err = cmp.Or(context.Cause(ctx), err); time.Since(r.frameAt) > maxTailAge {
+			return err
+		}
+	}
+	return cmp.Or(recoverPanic(r.segmenter.Flush), err)
+}
+
+func (r *receiver) WriteFrame(frame elementary.Frame) error {
+	r.segmenterError = r.segmenter.WriteFrame(frame)
+	r.frameAt, r.hasFrameSinceLoss = time.Now(), true
+	r.hasNewFrame.Store(true)
+	r.frameTimer.Reset(frameTimeout)
+	return r.segmenterError
+}
+
+// takeActivity reports whether a frame has arrived since its previous call. Any goroutine may call it.
+func (r *receiver) takeActivity() bool { return r.hasNewFrame.Swap(false) }
+
+func (r *receiver) MarkLoss() error {
+	if r.hasFrameSinceLoss {
+		r.metrics.losses.WithLabelValues(r.protocol).Inc()
+	}
+	r.hasFrameSinceLoss, r.segmenterError = false, r.segmenter.MarkLoss()
+	return r.segmenterError
+}
+
+func (r *receiver) DeclareBitrate(bitrateBps int64) { r.uploads.bitrate.declareBitrate(bitrateBps) }

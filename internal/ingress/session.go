@@ -1,0 +1,139 @@
+package ingress
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
+)
+
+const (
+	// handshakeTimeout bounds the time until the encoder's key, and openTimeout the cluster's answer to it.
+	handshakeTimeout = 10 * time.Second
+	openTimeout      = 10 * time.Second
+	maxKeyLength     = 256
+)
+
+// session is the state of one call of ServeConnection.
+type session struct {
+	*Service
+	protocol   string
+	connection Connection
+	logger     *slog.Logger
+	// cancel closes the connection. The first cause is the result of the session.
+	cancel          context.CancelCauseFunc
+	isAuthenticated bool
+}
+
+func (s *session) runSession(ctx context.Context) error {
+	removeHandshake, err := s.admission.addHandshake(s.connection.RemoteAddr(), s.cancel)
+	if err != nil {
+		return s.rejectConnection(ctx, err)
+	}
+	defer removeHandshake()
+	publisher, err := s.readCredentials()
+	if err == nil {
+		err = s.admission.addBroadcast()
+	}
+	if err != nil {
+		return s.rejectConnection(ctx, err)
+	}
+	defer s.admission.removeBroadcast()
+	if err := s.openBroadcast(ctx, publisher); err != nil {
+		return s.rejectConnection(ctx, err)
+	}
+	removeHandshake()
+	s.isAuthenticated = true
+	s.logger.Info("broadcast opened", "broadcast", publisher.GetBroadcastID())
+	s.countBroadcasts(1)
+	defer s.countBroadcasts(-1)
+	return s.publishMedia(ctx, publisher)
+}
+
+func (s *session) countBroadcasts(change int64) {
+	s.broadcastCount.Add(change)
+	s.metrics.broadcasts.WithLabelValues(s.protocol).Add(float64(change))
+}
+
+func (s *session) rejectConnection(ctx context.Context, err error) error {
+	err = cmp.Or(context.Cause(ctx), err)
+	s.connection.Reject(err)
+	return err
+}
+
+func (s *session) readCredentials() (*client.Publisher, error) {
+	timer := time.AfterFunc(handshakeTimeout, func() { s.cancel(fmt.Errorf("%w: no stream key within %v", errTimeout, handshakeTimeout)) })
+	defer timer.Stop()
+	text, err := s.connection.ReadStreamKey()
+	if err != nil {
+		return nil, err
+	}
+	stream, key, err := parseStreamKey(text)
+	if err != nil {
+		return nil, err
+	}
+	s.logger = s.logger.With("stream", stream)
+	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: s.options.DirectoryURLs, Stream: stream, Key: key, Transport: s.options.Transport})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
+	return publisher, nil
+}
+
+func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher) error {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	return classifyClusterError(publisher.OpenBroadcast(ctx))
+}
+
+func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher) error {
+	uploads := newUploader(publisher, s.metrics, s.options.MaxSegmentBytes)
+	input := newReceiver(ctx, s, uploads)
+	// The queued segments outlast the connection, but not a rejection by the cluster.
+	group, uploadContext := errgroup.WithContext(context.WithoutCancel(ctx))
+	startTask := func(run func() error) {
+		group.Go(func() error {
+			err := recoverPanic(run)
+			s.cancel(err)
+			return err
+		})
+	}
+	startTask(func() error { return uploads.uploadQueue(uploadContext) })
+	startTask(func() error {
+		if err := publisher.SendHeartbeats(ctx, input.takeActivity); ctx.Err() == nil {
+			return classifyClusterError(err)
+		}
+		return nil
+	})
+	readError := input.receiveMedia(ctx)
+	s.cancel(readError)
+	uploads.closeQueue()
+	if err := cmp.Or(group.Wait(), readError); err != nil {
+		return err
+	}
+	return classifyClusterError(publisher.Close(context.WithoutCancel(ctx)))
+}
+
+// classifyClusterError wraps an error of a client.Publisher in the matching error of this package.
+func classifyClusterError(err error) error {
+	switch problem, isProblem := errors.AsType[*client.Problem](err); {
+	case err == nil:
+		return nil
+	case !isProblem:
+	case problem.Status == http.StatusUnauthorized, problem.Status == http.StatusForbidden:
+		return ErrUnauthorized
+	case problem.Type == api.ProblemStreamBusy, problem.Type == api.ProblemBroadcastReplaced:
+		return ErrStreamBusy
+	case problem.Status == http.StatusTooManyRequests, problem.Status == http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%w: %w", errRateLimit, err)
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
