@@ -22,3 +22,5 @@ An operator who prefers that sets `failure-domain` to the region.
 **Cost.** Two domains give two voters however many servers they have, so a jump there needs both. About 70 more lines without tests.
 
 **Tests.** `failuredomains_test.go` covers 1 to 9 domains of 1, 2 and 4 servers in 1 to 3 regions, in simulation.
+`TestFailureDomainSeparatesTheHolders` covers the setting on real processes, and the reproduction with three hosts passes.
+Two reproductions of drains failed in their set-up at 61c0118 too, and pass with the [adaptations listed earlier](bug-untraced-observations.md).
