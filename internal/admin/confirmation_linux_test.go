@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/httpserver"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/rawsocket"
@@ -123,21 +123,25 @@ func TestLateCallWithoutAVersionDoesNotUndoALaterOne(t *testing.T) {
 	}
 }
 
-func TestCallThatAProxyKeepsForItsClientDoesNotUndoALaterOne(t *testing.T) {
+// A call without a version that a proxy has received late is the same input as a new call, which must apply.
+func TestOnlyItsVersionKeepsACallBehindAProxyFromUndoingALaterOne(t *testing.T) {
 	t.Parallel()
 	n := startDelayedNode(t)
-	// The proxy has received this request late, and not yet its client's FIN.
-	err := n.checkLaterKey(t, takedownRequest, func(proxy *net.TCPConn) {
-		_, _ = proxy.Write([]byte("\r\n")) // It renews the request's age, which the rotation may have used up.
-	})
-	if err != nil && !errors.Is(err, metadata.ErrInvalidKey) {
-		t.Fatal(err)
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if err != nil {
-			t.Errorf("key of the later call = %v, expected nil", err)
+	for _, request := range []string{takedownRequest, keyRequest} {
+		for _, expected := range []error{nil, metadata.ErrInvalidKey} {
+			sentRequest := request
+			if expected == nil {
+				conflict, _ := errors.AsType[*api.Problem](n.metadata.DeleteRaid(api.WithCommand(t.Context(), api.Command{IfVersion: "unknown"}), "s"))
+				sentRequest = strings.Replace(request, "Host:", api.HeaderIfVersion+": "+conflict.Version+"\r\nHost:", 1)
+			}
+			actual := n.checkLaterKey(t, sentRequest, func(proxy *net.TCPConn) {
+				_, _ = proxy.Write([]byte("\r\n")) // It renews the request's age, which the rotation may have used up.
+			})
+			if !errors.Is(actual, expected) {
+				t.Errorf("key of the later call after %q = %v, expected %v", sentRequest, actual, expected)
+			}
 		}
-	})
+	}
 }
 
 func TestConfirmedCallsGetIntactResponsesOnOneConnection(t *testing.T) {

@@ -16,8 +16,8 @@ func migrateCurrentEntry(entry KeyEntry, known Takedown) KeyEntry {
 	return entry
 }
 
-// precedesUnorderedTakedown reports whether takedown is one of 074a7c2, which has no KeyOrder, and the source of entry
-// had not seen it. Only a key of this release is then known to be later.
+// precedesUnorderedTakedown reports whether takedown is one of 074a7c2, which has no KeyOrder, and the source of the key
+// of entry had not seen it. Only a key of this release is then known to be later.
 func precedesUnorderedTakedown(entry KeyEntry, takedown Takedown) bool {
-	return takedown.KeyOrder == 0 && takedown.Epoch > entry.Takedown.Epoch && entry.Key.Order < firstCountedOrder
+	return takedown.KeyOrder == 0 && takedown.Epoch > entry.Takedown.Epoch && entry.Key.Digest != nil && entry.Key.Order < firstCountedOrder
 }
