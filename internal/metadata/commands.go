@@ -97,6 +97,9 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 		if err := command.CheckVersion(c.formatVersion(current)); err != nil || log.isApplied(entry) {
 			return err
 		}
+		if getModRevision(current[takedownPrefix+stream]) != 0 { // No first key follows a takedown, even one without an order.
+			key.Order = max(key.Order, migratedOrder)
+		}
 		if change, err = buildChange(key); err != nil {
 			return err
 		}
