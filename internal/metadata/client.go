@@ -25,7 +25,7 @@ const (
 	nodePrefix        = keyRoot + "nodes/"
 	memberPrefix      = nodePrefix + "member/" // Kept until the node is removed.
 	leasePrefix       = nodePrefix + "lease/"  // Bound to the node's lease.
-	removalPrefix     = keyRoot + "removals/"  // Empty values, never deleted; see RemoveMember.
+	removalPrefix     = keyRoot + "removals/"  // Empty values; see RemoveMember and CollectGarbage.
 	activePrefix      = keyRoot + "streams/"   // Live and in-window streams.
 	retiredPrefix     = keyRoot + "retired/"
 	digestPrefix      = keyRoot + "keys/"

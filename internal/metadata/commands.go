@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// commandPrefix has the commandLog of each stream. It is never deleted from.
+	// commandPrefix has the commandLog of each stream with a recent command; see CollectGarbage.
 	commandPrefix = keyRoot + "commands/"
 	// commandLogLength bounds the commands that can pass one call while it is still being repeated. A copy that
 	// arrives after its call has ended needs no entry: its condition fails.
@@ -82,7 +82,7 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 	var change streamChange
 	for {
 		// A restore changes the other keys but not the log.
-		current, err := c.readBatched(ctx, logKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
+		current, err := c.readBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
 		if err != nil {
 			return err
 		}
@@ -90,6 +90,10 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 		key, err := decodeStreamKey(current[digestPrefix+stream], current[orderPrefix+stream])
 		if err := errors.Join(logErr, err); err != nil {
 			return err
+		}
+		delete(current, digestPrefix+stream) // The order changes with it.
+		if len(log.Entries) > 0 {            // Otherwise each collection would change the version of every stream.
+			delete(current, collectionKey)
 		}
 		if slices.Contains(log.Entries, entry) {
 			break

@@ -164,7 +164,7 @@ func (c *Client) mayPredecessorRun(ctx context.Context, predecessor cluster.Memb
 
 // readRegistration reads the keys on which a change of the registration of each of ids depends. A restore may delete it.
 func (c *Client) readRegistration(ctx context.Context, ids ...cluster.NodeID) (readSet, error) {
-	keys := []string{generationKey}
+	keys := []string{generationKey, collectionKey}
 	for _, id := range ids {
 		keys = append(keys, listRegistrationKeys(id)...)
 	}

@@ -15,8 +15,8 @@ import (
 //	It has a condition that the write itself, and every later write of the same subject, makes false for good.
 //
 // "The key is absent" is such a condition only for a key that is never deleted. A deletion must otherwise also
-// modify a key that stays, such as those of commandPrefix and removalPrefix. A failed condition may be the
-// effect of another copy of the same write, so the caller reads again before it concludes anything.
+// modify a key that stays, such as those of commandPrefix and removalPrefix, or collectionKey when those are deleted.
+// A failed condition may be the effect of another copy of the same write, so the caller reads again before it concludes anything.
 //
 // Only the keys of Writer are exempt: they count transactions, including those that change nothing.
 // TestLateCopiesOfAllWritesChangeNothing enforces the rule, and must include each new write.

@@ -51,6 +51,8 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			client, stop := h.startNode("a", metadata.Position{})
 			writeStreams(t, h, client)
 			writeMembers(t, h, client)
+			(&collector{client, time.Now()}).collectAfterDays(t, 0, 30)
+			h.checkReplay("a garbage collection")
 			stop()
 			writeRestores(t, h, client.GetPosition())
 			checkAllKeysWereWritten(t, h)

@@ -61,7 +61,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	adminService := admin.New(admin.Options{Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m, Uploads: m.uploads, Logger: m.Logger})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
-	m.addServices(service.Run)
+	m.addServices(service.Run, m.metadata.RunGarbageCollection)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, admin.ConfirmCallers(mux), func(context.Context) error { return nil })
 }
