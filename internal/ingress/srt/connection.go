@@ -27,15 +27,15 @@ var (
 
 // connection is an ingress.Connection.
 type connection struct {
-	request    gosrt.ConnRequest
-	encryption Encryption
+	request  gosrt.ConnRequest
+	listener *Listener
 	// closed ends at Close, which may precede the acceptance of request.
 	closed context.Context
 	cancel context.CancelFunc
 }
 
-func newConnection(request gosrt.ConnRequest, encryption Encryption) *connection {
-	c := &connection{request: request, encryption: encryption}
+func newConnection(request gosrt.ConnRequest, listener *Listener) *connection {
+	c := &connection{request: request, listener: listener}
 	c.closed, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -49,9 +49,9 @@ func (c *connection) Close() error {
 
 func (c *connection) ReadStreamKey() (string, error) {
 	isCorrect := func(passphrase []byte) bool { return c.request.SetPassphrase(string(passphrase)) == nil }
-	if !c.request.IsEncrypted() && c.encryption.IsRequired {
+	if !c.request.IsEncrypted() && c.listener.encryption.IsRequired {
 		return "", errNoPassphrase
-	} else if c.request.IsEncrypted() && !slices.ContainsFunc(c.encryption.Passphrases, isCorrect) {
+	} else if c.request.IsEncrypted() && !slices.ContainsFunc(c.listener.encryption.Passphrases, isCorrect) {
 		return "", errWrongPassphrase
 	}
 	return parseStreamID(c.request.StreamId())
@@ -85,9 +85,12 @@ func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 	defer context.AfterFunc(c.closed, func() { socket.Close() })()
 	var statistics gosrt.Statistics
 	socket.Stats(&statistics)
-	if latency := time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond; latency > maxLatency {
+	latency := time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+	if latency > maxLatency {
 		return fmt.Errorf("SRT latency is %v, expected at most %v", latency, maxLatency)
 	}
+	c.listener.shutdowns.latencies.Store(socket.SocketId(), latency)
+	defer c.listener.shutdowns.latencies.Delete(socket.SocketId())
 	if err := readPackets(socket.ReadPacket, media.NewDemuxer(sink)); err != nil || errors.Is(socket.CloseReason(), gosrt.ErrPeerShutdown) {
 		return err
 	}

@@ -26,18 +26,20 @@ type Encryption struct {
 type Listener struct {
 	socket     gosrt.Listener
 	encryption Encryption
+	shutdowns  *shutdownDelay
 }
 
 // Listen opens address until ctx ends.
 func Listen(ctx context.Context, address string, encryption Encryption) (*Listener, error) {
 	settings := gosrt.DefaultConfig()
-	settings.UDPReceiveBufferSize = socketBufferBytes
+	shutdowns := &shutdownDelay{Logger: gosrt.NewLogger(nil)}
+	settings.UDPReceiveBufferSize, settings.Logger = socketBufferBytes, shutdowns
 	socket, err := gosrt.Listen("srt", address, settings)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, socket.Close)
-	return &Listener{socket: socket, encryption: encryption}, nil
+	return &Listener{socket: socket, encryption: encryption, shutdowns: shutdowns}, nil
 }
 
 // Addr returns the local address.
@@ -51,7 +53,7 @@ func (l *Listener) Serve(ctx context.Context, service *ingress.Service) error {
 	defer connections.Wait()
 	for ctx.Err() == nil {
 		if request, err := l.socket.Accept2(); err == nil {
-			connections.Go(func() { service.ServeConnection(ctx, protocol, newConnection(request, l.encryption)) })
+			connections.Go(func() { service.ServeConnection(ctx, protocol, newConnection(request, l)) })
 		} else if ctx.Err() == nil {
 			return fmt.Errorf("accept SRT connection: %w", err)
 		}
