@@ -56,8 +56,10 @@ const (
 	QueryNewest = "newest"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
-	// QueryAwaitedSegment makes an HLS playlist request wait for that segment.
+	// QueryAwaitedSegment makes an HLS playlist request wait for that media sequence number.
 	QueryAwaitedSegment = "_HLS_msn"
+	// QueryPolledSegment does the same for at most timeouts.HoldTime. The response is then the unchanged playlist.
+	QueryPolledSegment = "poll_msn"
 )
 
 // MaxNameLength is the length limit of a stream name in bytes.

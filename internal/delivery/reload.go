@@ -12,19 +12,22 @@ import (
 	"bitlark.example/bitlark/internal/token"
 )
 
+// MaxReloadLead is the most that an awaited media sequence number may exceed the newest one (draft-pantos-hls-rfc8216bis, 6.2.5.2).
+const MaxReloadLead = 2
+
 // ReloadHandler answers a playlist request. isOutdated is true if the viewer has left, switched or moved
 // during its wait. The request must then not take the slot back.
 type ReloadHandler func(writer http.ResponseWriter, isOutdated bool)
 
-// blockedReload is a playlist request that waits for the segment number.
+// blockedReload is a playlist request that waits for the segment with mediaSequence.
 type blockedReload struct {
-	scheduler *egress.Scheduler
-	slot      *slot
-	number    uint64
-	deadline  time.Time
-	respond   ReloadHandler
-	waiter    egress.Waiter
-	// needsGrant is true for only one of the slot's requests for number.
+	scheduler     *egress.Scheduler
+	slot          *slot
+	mediaSequence uint64
+	deadline      time.Time
+	respond       ReloadHandler
+	waiter        egress.Waiter
+	// needsGrant is true for only one of the slot's requests for mediaSequence.
 	needsGrant bool
 }
 
@@ -42,17 +45,18 @@ func (s *Session) GetProofTime() time.Time { return s.slot.audience.replica.GetC
 // GetAdmissionTime returns since when the viewer has had its present slot on this server.
 func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
 
-// BlockReload calls respond once the viewer's slot has the segment number, or its proof is overdue, or after
-// timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
+// BlockReload calls respond once the viewer's slot has mediaSequence or cannot get it, or its proof is overdue, and at the latest at deadline
+// or after timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
 // of the viewer's next segment, so a stream's playlists leave at the link's pace.
-func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, number uint64, respond ReloadHandler) {
+func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, mediaSequence uint64, deadline time.Time, respond ReloadHandler) {
 	blocked := s.slots.getSlot(claims.ViewerID)
 	if blocked == nil || blocked.audience.stream != claims.Stream {
 		respond(writer, false)
 		return
 	}
 	s.ExtendSlot(claims, timeouts.SlotLease)
-	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, number: number, deadline: time.Now().Add(timeouts.HoldTime), respond: respond}
+	deadline = timing.GetEarlier(deadline, time.Now().Add(timeouts.HoldTime))
+	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, mediaSequence: mediaSequence, deadline: deadline, respond: respond}
 	reload.ContinueRequest(ctx, writer)
 }
 
@@ -63,12 +67,13 @@ func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.Respons
 	wait := egress.Wait{Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge))}
 	newest := snapshot.GetNewest()
 	isOutdated := ctx.Err() != nil
-	isDone := isOutdated || newest == nil || newest.Number >= r.number || time.Until(wait.Deadline) <= 0
+	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 ||
+		r.mediaSequence <= newest.GetMediaSequence() || r.mediaSequence > newest.GetMediaSequence()+MaxReloadLead
 	r.slot.applyUpdate(func(blocked *slot) {
 		isOutdated = isOutdated || blocked.isRemoved
 		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)
-		if !isDone && blocked.awaitedNumber < r.number && r.number == newest.Number+1 {
-			blocked.awaitedNumber, r.needsGrant = r.number, true
+		if !isDone && blocked.awaitedNumber <= newest.Number && r.mediaSequence == newest.GetMediaSequence()+1 {
+			blocked.awaitedNumber, r.needsGrant = newest.Number+1, true
 		}
 		wait.NeedsGrant, wait.GrantFrom, wait.MaxGrantBytes = r.needsGrant, blocked.allowance.GetReadyTime(), blocked.getMaxLiveBytes()
 	})

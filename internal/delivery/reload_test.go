@@ -28,7 +28,7 @@ func (f *fixture) joinPlayer(t *testing.T, stream string) (session *Session, new
 
 func measureReload(t *testing.T, session *Session, number uint64) (elapsed time.Duration) {
 	startedAt := time.Now()
-	session.service.BlockReload(t.Context(), httptest.NewRecorder(), token.Claims{ViewerID: session.slot.viewerID, Stream: session.Stream}, number,
+	session.service.BlockReload(t.Context(), httptest.NewRecorder(), token.Claims{ViewerID: session.slot.viewerID, Stream: session.Stream}, number, startedAt.Add(time.Minute),
 		func(http.ResponseWriter, bool) { elapsed = time.Since(startedAt) })
 	return elapsed
 }
@@ -36,7 +36,7 @@ func measureReload(t *testing.T, session *Session, number uint64) (elapsed time.
 func TestBlockedReloadEndsWithTheHoldTimeOrTheProof(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		session, number := f.joinPlayer(t, testStream)
-		for awaited, expected := range map[uint64]time.Duration{number: 0, number + 1: timeouts.HoldTime, number + 9: timeouts.HoldTime} {
+		for awaited, expected := range map[uint64]time.Duration{number: 0, number + 1: timeouts.HoldTime, number + 2: timeouts.HoldTime, number + 3: 0} {
 			if actual := measureReload(t, session, awaited); actual != expected {
 				t.Errorf("the wait for segment %d after %d took %v, expected %v", awaited, number, actual, expected)
 			}
@@ -56,7 +56,7 @@ func TestLeaveOutdatesABlockedReload(t *testing.T) {
 		time.AfterFunc(timeouts.HoldTime*3/2, func() { session.service.ReleaseSlot(claims) })
 		var actual []bool
 		for range 2 {
-			session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, number+1, func(_ http.ResponseWriter, isOutdated bool) { actual = append(actual, isOutdated) })
+			session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, number+1, time.Now().Add(time.Minute), func(_ http.ResponseWriter, isOutdated bool) { actual = append(actual, isOutdated) })
 		}
 		if expected := []bool{false, true}; !slices.Equal(actual, expected) {
 			t.Errorf("isOutdated = %v, expected %v", actual, expected)

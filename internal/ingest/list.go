@@ -1,27 +1,17 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
-)
-
-const (
-	listingMergeInterval = time.Second
-	maxListingMerges     = 4
 )
 
 // ListWindow returns cluster.ErrStreamUnknown if there is no window.
@@ -30,17 +20,9 @@ func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listin
 	if err != nil {
 		return segment.Listing{}, err
 	}
-	now, listing := time.Now(), segment.Listing{Segments: make([]segment.Listed, len(response.Segments)), IsComplete: response.MissingCount == 0}
-	listing.ExpiredNumbers = response.ExpiredNumbers
-	if response.EndNumber != 0 {
-		listing.End = segment.BroadcastEnd{LastNumber: response.EndNumber, ReturnDeadline: now.Add(time.Duration(response.ReturnDelayNanos))}
-	}
+	listing := segment.Listing{Segments: make([]segment.Info, len(response.Segments)), IsComplete: response.MissingCount == 0}
 	for index, described := range response.Segments {
-		remaining := ownership.Retention
-		if index < len(response.RemainingNanos) {
-			remaining = time.Duration(response.RemainingNanos[index])
-		}
-		listing.Segments[index] = segment.Listed{Info: ingestpb.DecodeSegment(described).Info, ExpiresAt: now.Add(remaining)}
+		listing.Segments[index] = ingestpb.DecodeSegment(described).Info
 	}
 	return listing, nil
 }
@@ -79,8 +61,7 @@ func (s *Service) listSegments(ctx context.Context, stream string) (*ingestpb.De
 }
 
 // requestListing returns the most complete listing of a current holder of route, or nil. It asks
-// both holders at once, and after one answer waits at most readHedgeDelay for a better one. That includes
-// the expiry times of a holder whose retention has not started again, and the return deadline of one that has seen the end earlier.
+// both holders at once, and after one answer waits at most readHedgeDelay for a better one.
 func (s *Service) requestListing(ctx context.Context, stream string, route *ingestpb.Route) (best *ingestpb.DescribeResponse) {
 	if route.GetOwner() == "" {
 		return nil
@@ -102,10 +83,10 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *inge
 		case <-timeout:
 			return best
 		case listing := <-listings:
-			if listing.GetCurrent() {
-				best = mergeListings(best, listing)
+			if listing.GetCurrent() && (best == nil || listing.MissingCount < best.MissingCount) {
+				best = listing
 			}
-			if best != nil && best.MissingCount == 0 && !best.HasRestartedRetention && best.ReturnDelayNanos <= 0 {
+			if best != nil && best.MissingCount == 0 {
 				return best
 			}
 			if listing != nil {
@@ -114,57 +95,4 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *inge
 		}
 	}
 	return best
-}
-
-// mergeListings returns the more complete of two listings, with the earlier expiry of each segment. first may be nil.
-func mergeListings(first, second *ingestpb.DescribeResponse) *ingestpb.DescribeResponse {
-	if first == nil {
-		return second
-	}
-	merged, other := first, second
-	if second.MissingCount < first.MissingCount {
-		merged, other = second, first
-	}
-	for seconds, number := range other.ExpiredNumbers {
-		if merged.ExpiredNumbers == nil {
-			merged.ExpiredNumbers = make(map[int64]uint64)
-		}
-		merged.ExpiredNumbers[seconds] = max(merged.ExpiredNumbers[seconds], number)
-	}
-	if other.EndNumber > merged.EndNumber || other.EndNumber == merged.EndNumber && other.ReturnDelayNanos < merged.ReturnDelayNanos {
-		merged.EndNumber, merged.ReturnDelayNanos = other.EndNumber, other.ReturnDelayNanos
-	}
-	if len(merged.RemainingNanos) != len(merged.Segments) || len(other.RemainingNanos) != len(other.Segments) {
-		return merged // An earlier release sends no expiry times.
-	}
-	for index, described := range merged.Segments {
-		otherIndex, isListed := slices.BinarySearchFunc(other.Segments, described.Number, func(listed *ingestpb.Segment, number uint64) int {
-			return cmp.Compare(listed.Number, number)
-		})
-		if isListed {
-			merged.RemainingNanos[index] = min(merged.RemainingNanos[index], other.RemainingNanos[otherIndex])
-		} else if otherIndex == 0 && len(other.Segments) > 0 && other.MissingCount == 0 { // The other holder has expired it.
-			merged.RemainingNanos[index] = 0
-		}
-	}
-	return merged
-}
-
-// mergePartnerListings passes the listings that ownership.Node.ListPartnersToMerge asks for to the node, until ctx ends.
-func (s *Service) mergePartnerListings(ctx context.Context) {
-	for timing.WaitForTick(ctx, listingMergeInterval) {
-		var partners map[string]cluster.NodeID
-		s.useNode(func(node *ownership.Node, now time.Time) { partners = node.ListPartnersToMerge(now) })
-		var calls errgroup.Group
-		calls.SetLimit(maxListingMerges)
-		for stream, partner := range partners {
-			calls.Go(func() error {
-				if listing := s.describeStream(ctx, string(partner), &ingestpb.DescribeRequest{Stream: stream, ListSegments: true}); listing != nil {
-					s.useNode(func(node *ownership.Node, now time.Time) { node.MergePartnerListing(now, stream, listing) })
-				}
-				return nil
-			})
-		}
-		_ = calls.Wait() // The next round repeats a failed call.
-	}
 }

@@ -198,10 +198,6 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		s.mergePartnerListings(ctx)
-		return nil
-	})
-	group.Go(func() error {
 		s.loadOwnedKeys(ctx)
 		return nil
 	})

@@ -62,7 +62,8 @@ type StreamRecord struct {
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
 	// PresumedEnd, unless 0, is the hash of the broadcast of a record that was outdated at its write-back. A later epoch that is
 	// written back may continue that broadcast, so it is added to EndedBroadcasts only by a successor of this record.
-	PresumedEnd uint64 `json:"presumed_end,omitempty"`
+	PresumedEnd uint64        `json:"presumed_end,omitempty"`
+	Playlist    PlaylistState `json:"playlist,omitzero"`
 	// FirstNumber is the first number that Epoch assigns. All lower numbers are closed.
 	FirstNumber uint64 `json:"first_number"`
 	// Tail is the newest segment known to be saved before Epoch. Its Number is 0 if there is none.

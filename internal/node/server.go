@@ -150,16 +150,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	web.RegisterRoutes(mux, s.self, s.metadata)
 	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
-	endedPlaylistsPath := filepath.Join(settings.DataDir, endedPlaylistsFileName)
-	endedPlaylists, err := readState[playback.EndedPlaylists](endedPlaylistsPath)
-	if err != nil {
-		return nil, err
-	}
 	s.playback = playback.New(playback.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
-		EndedPlaylists: endedPlaylists,
 	})
-	s.addServices(newStateFile(endedPlaylistsPath, s.playback.ListEndedPlaylists, s.Logger).saveChanges)
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads, Latest: &s.process.latestHLSUpload,

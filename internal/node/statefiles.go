@@ -28,9 +28,6 @@ const (
 	stateSaveInterval       = 500 * time.Millisecond
 )
 
-// endedPlaylistsFileName holds playback.EndedPlaylists.
-const endedPlaylistsFileName = "ended-playlists.json"
-
 // readState returns the zero State for a new data-dir. So it does for a damaged file, which is no
 // worse than a lost disk.
 func readState[State any](path string) (state State, err error) {

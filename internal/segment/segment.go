@@ -51,19 +51,9 @@ type Segment struct {
 // Listing describes the window of a stream.
 type Listing struct {
 	// Segments are in ascending order, across broadcasts.
-	Segments []Listed
+	Segments []Info
 	// IsComplete is false during a repair, when Segments may lack any saved segment.
 	IsComplete bool
-	// ExpiredNumbers has, for each duration in rounded seconds, the highest such segment that a holder has expired.
-	ExpiredNumbers map[int64]uint64
-	// End is zero while the stream is live, and from a holder of an earlier release.
-	End BroadcastEnd
-}
-
-// Listed describes a segment of the window.
-type Listed struct {
-	Info
-	ExpiresAt time.Time
 }
 
 // Proof states that at ValidAt no segment above NewestNumber had been saved.

@@ -9,7 +9,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -70,5 +69,5 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	rewinding.runScript(`sendHeldReloads()`)
 	waitForFrame(t, page, 26, progressTimeout)
 	waitForFrame(t, stock, 26, progressTimeout)
-	knownissue.ExpectFailure(t, func(t testing.TB) { waitForFrame(t, rewinding, 16, 5*time.Second) })
+	waitForFrame(t, rewinding, 16, 5*time.Second)
 }

@@ -31,13 +31,6 @@ func checkEndListAfterRestart(t *testing.T, changesServer bool) {
 		}
 		return nil
 	})
-	waitForStateFile(t, c, server, "ended-playlists.json", "show", true)
-	if changesServer {
-		stream := c.GetStream("show")
-		for _, holder := range []string{stream.Owner, stream.Backup} {
-			waitForStateFile(t, c, holder, "held-streams.log", "return_deadline", true)
-		}
-	}
 	ids := c.ListIDs(cluster.RoleServer)
 	for _, id := range ids {
 		c.KillNode(id)

@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -21,7 +22,6 @@ const (
 	indexIdleTimeout = 30 * time.Second
 	// maxListedDuration leaves a player time to fetch the oldest listed segment before it expires.
 	maxListedDuration = segment.WindowDuration - 10*time.Second
-	expiryMargin      = 15 * time.Second
 	// maxListedCount bounds a playlist of very short segments.
 	maxListedCount = 1000
 	listTimeout    = time.Second
@@ -48,23 +48,18 @@ type catalog struct {
 	logger   *slog.Logger
 	listings singleflight.Group
 
-	mu             sync.Mutex // Guards the maps below, and the fields of their values.
-	indexes        map[string]*streamIndex
-	endedPlaylists map[string]endedPlaylist
+	mu      sync.Mutex // Guards the maps below, and the fields of their values.
+	indexes map[string]*streamIndex
 }
 
 // streamIndex is what this server knows of the window of one stream.
 type streamIndex struct {
-	segments map[uint64]description
+	segments map[uint64]segment.Info
 	usedAt   time.Time
 	listedAt time.Time // When the latest finished window listing began, even if it failed.
-	// listedThrough is the newest number at the latest listing that a holder has answered.
-	listedThrough uint64
 	// The latest complete listing has shown that the numbers below expiredBelow have expired, and
 	// has covered those up to completeThrough.
 	expiredBelow, completeThrough uint64
-	// expiredNumbers merges those of all listings, and the segments that addSnapshot has removed from segments.
-	expiredNumbers map[int64]uint64
 
 	sessions map[uint64]progress // By viewer ID.
 
@@ -73,37 +68,19 @@ type streamIndex struct {
 	newest  *segment.Segment
 	changed <-chan struct{}
 	seenBy  map[uint64]bool
-	// isLive is true if the latest snapshot has not ended. Otherwise endedAt is when this server first saw the end.
-	isLive  bool
-	endedAt time.Time
-	// newestSavedAt is the segment.EstimateSaveTime of newest at its first snapshot.
-	newestSavedAt time.Time
-	// listedEnd is from the holders, which may have seen the end earlier. answeredAt is when their latest listing began.
-	listedEnd  segment.BroadcastEnd
-	answeredAt time.Time
+	// inspectNewest returns the format of newest. It reads the body at its first call.
+	inspectNewest func() media.Format
 }
 
-// description is what a playlist needs of a segment.
-type description struct {
-	segment.Info
-	// listableUntil leaves a player expiryMargin to fetch the segment. Unless isFromListing, it is only a lower bound.
-	listableUntil time.Time
-	isFromListing bool
-}
-
-func newCatalog(window Window, ended EndedPlaylists, logger *slog.Logger) *catalog {
-	c := &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex), endedPlaylists: make(map[string]endedPlaylist)}
-	for stream, lastNumber := range ended {
-		c.endedPlaylists[stream] = endedPlaylist{lastNumber: lastNumber, listedAt: time.Now()}
-	}
-	return c
+func newCatalog(window Window, logger *slog.Logger) *catalog {
+	return &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex)}
 }
 
 // useIndex requires c.mu.
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{segments: make(map[uint64]description), expiredNumbers: make(map[int64]uint64), sessions: make(map[uint64]progress)}
+		index = &streamIndex{segments: make(map[uint64]segment.Info), sessions: make(map[uint64]progress)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()
@@ -113,26 +90,18 @@ func (c *catalog) useIndex(stream string) *streamIndex {
 // addSnapshot returns the newest segment of snapshot, which must have one.
 func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	for _, retained := range snapshot.Segments {
-		if _, isKnown := i.segments[retained.Number]; !isKnown {
-			i.segments[retained.Number] = description{Info: retained.Info, listableUntil: retained.SavedAt.Add(segment.WindowDuration)}
-		}
+		i.segments[retained.Number] = retained.Info
 	}
 	newest := snapshot.GetNewest()
 	if i.newest == nil || newest.Number > i.newest.Number {
-		i.newest, i.seenBy, i.newestSavedAt = newest, make(map[uint64]bool), segment.EstimateSaveTime(newest.SavedAt, time.Now())
-		i.isLive = true // An earlier end is not that of newest.
+		i.newest, i.seenBy = newest, make(map[uint64]bool)
+		i.inspectNewest = sync.OnceValue(func() media.Format { return media.InspectFormat(newest.Body) })
 	}
 	if newest.Number == i.newest.Number {
-		if i.isLive && snapshot.Ended {
-			i.endedAt = time.Now()
-		} else if !i.isLive && !snapshot.Ended {
-			i.listedEnd = segment.BroadcastEnd{}
-		}
-		i.changed, i.isLive = snapshot.Changed, !snapshot.Ended
+		i.changed = snapshot.Changed
 	}
 	if len(i.segments) > maxListedCount+liveSegmentCount {
 		for _, number := range slices.Sorted(maps.Keys(i.segments))[:len(i.segments)-maxListedCount] {
-			i.addExpiredNumber(int64(i.segments[number].Duration.Round(time.Second)/time.Second), number)
 			delete(i.segments, number)
 		}
 	}
@@ -140,25 +109,19 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 }
 
 // collectSegments returns up to maxCount consecutive segments of the window from firstNumber, and at least
-// newest. It stops at a jump of the numbers, because media sequence numbers are consecutive, and at a change
+// newest. It stops at a jump of the media sequence numbers, which no tag can express, and at a change
 // of container, because no tag ends EXT-X-MAP. hasHole is true if it has stopped at a segment that is not known.
 func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint64, maxCount int) (infos []segment.Info, hasHole bool) {
 	infos = append(make([]segment.Info, 0, liveSegmentCount+1), newest.Info)
-	now := time.Now()
-	for oldest, duration := newest.Info, newest.Duration; len(infos) < maxCount; {
-		number := oldest.PreviousNumber
-		if number == 0 || number != oldest.Number-1 || number < max(firstNumber, i.expiredBelow) {
+	firstNumber = max(firstNumber, newest.WindowStart, i.expiredBelow, 1)
+	for oldest, duration := newest.Info, newest.Duration; len(infos) < maxCount && oldest.PreviousNumber >= firstNumber; {
+		previous, isKnown := i.segments[oldest.PreviousNumber]
+		duration += previous.Duration
+		if hasHole = !isKnown; hasHole || duration > maxListedDuration || isMP4(previous) != isMP4(newest.Info) ||
+			previous.GetMediaSequence()+1 != oldest.GetMediaSequence() {
 			break
 		}
-		previous, isKnown := i.segments[number]
-		if duration += previous.Duration; duration > maxListedDuration || (isKnown && isMP4(previous.Info) != isMP4(newest.Info)) {
-			break
-		}
-		if now.After(previous.listableUntil) {
-			hasHole = !previous.isFromListing
-			break
-		}
-		infos, oldest = append(infos, previous.Info), previous.Info
+		infos, oldest = append(infos, previous), previous
 	}
 	slices.Reverse(infos)
 	return infos, hasHole
@@ -237,19 +200,8 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 // addListing takes a listing that was requested after the save of newestNumber.
 func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	for _, listed := range listing.Segments {
-		listableUntil := listed.ExpiresAt.Add(-expiryMargin)
-		if known := i.segments[listed.Number]; known.isFromListing { // A holder that has restarted knows no age.
-			listableUntil = timing.GetEarlier(listableUntil, known.listableUntil)
-		}
-		i.segments[listed.Number] = description{Info: listed.Info, listableUntil: listableUntil, isFromListing: true}
+		i.segments[listed.Number] = listed
 	}
-	for seconds, number := range listing.ExpiredNumbers {
-		i.addExpiredNumber(seconds, number)
-	}
-	if end := listing.End; end.LastNumber > i.listedEnd.LastNumber || end.LastNumber == i.listedEnd.LastNumber && end.ReturnDeadline.Before(i.listedEnd.ReturnDeadline) {
-		i.listedEnd = end
-	}
-	i.listedThrough, i.answeredAt = newestNumber, i.listedAt
 	if !listing.IsComplete {
 		return
 	}
@@ -257,10 +209,6 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	if len(listing.Segments) > 0 {
 		i.expiredBelow = listing.Segments[0].Number
 	}
-}
-
-func (i *streamIndex) addExpiredNumber(seconds int64, number uint64) {
-	i.expiredNumbers[seconds] = max(i.expiredNumbers[seconds], number)
 }
 
 // markSeen records that the viewer has received a playlist with the newest segment.
@@ -294,7 +242,6 @@ func computeOverdueTime(newest *segment.Segment) time.Time {
 func (c *catalog) removeIdleState(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.endedPlaylists, func(_ string, ended endedPlaylist) bool { return now.Sub(ended.listedAt) > endedPlaylistRetention })
 	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool {
 		maps.DeleteFunc(index.sessions, func(_ uint64, latest progress) bool {
 			return now.Sub(latest.listedAt) > max(indexIdleTimeout, minTargetDurationCount*latest.targetDuration)

@@ -53,13 +53,15 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		if !isRewind {
 			path.firstNumber = infos[0].Number
 		} else if window, hasHole := s.catalog.listNewestSegments(request.Context(), stream, snapshot, maxListedCount); !hasHole {
-			path.startNumber = window[0].Number
+			path.startNumber, infos = window[0].Number, window
+		} else {
+			path.startNumber = window[len(window)-1].WindowStart
 		}
 		path.token = session.SignToken()
 		claims, _ := s.options.Signer.VerifyToken(path.token, time.Now()) // This server has just signed it.
 		path.viewerID = claims.ViewerID
 		s.catalog.beginSession(path)
-		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, snapshot.Location.BitrateBps))
+		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, s.catalog.formatVariantAttributes(stream, snapshot, infos)))
 		return nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/token"
 )
@@ -37,14 +38,13 @@ type fixture struct {
 	saved      []*segment.Segment
 	changed    chan struct{}
 	hasEnded   bool
+	isFinal    bool
 	openErrors []error // Returned by the next calls of openSession.
 	listErr    error
 	listCount  int
 	// unlistedCount is the number of oldest segments that ListWindow omits.
 	unlistedCount int
 	proofAge      time.Duration
-	// listedEnd is the End of each listing.
-	listedEnd segment.BroadcastEnd
 	// ageError makes the replica's segment seem older than it is.
 	ageError time.Duration
 	// slotExpiresAt is the latest time to which the slot has been extended.
@@ -65,6 +65,7 @@ func newFixture(t testing.TB) *fixture {
 		Self: f.members[0], Window: f, Roster: f, Signer: signer, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.service.openSession = f.openSession
+	f.service.blockReload = f.blockReload
 	f.service.extendSlot = func(_ token.Claims, duration time.Duration) {
 		f.changeState(func() { f.slotExpiresAt = timing.GetLater(f.slotExpiresAt, time.Now().Add(duration)) })
 	}
@@ -89,6 +90,12 @@ func (f *fixture) saveSegments(count int, modifyFirst func(*segment.Segment)) {
 		}
 		if next.Discontinuity {
 			next.DiscontinuityCount++
+		}
+		next.DurationPeaks = next.DurationPeaks.AddSegment(next.Number, next.Duration)
+		for _, saved := range f.saved {
+			if time.Since(saved.SavedAt) > segment.WindowDuration {
+				next.WindowStart = saved.Number + 1
+			}
 		}
 		f.saved = append(f.saved, next)
 	}
@@ -131,7 +138,7 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	newest := *f.saved[len(f.saved)-1]
 	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
-		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, Changed: f.changed,
+		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed,
 		EndProvenAt: time.Now().Add(-f.proofAge),
 	}, nil
 }
@@ -169,12 +176,10 @@ func (f *fixture) ListWindow(context.Context, string) (segment.Listing, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listCount++
-	listing := segment.Listing{IsComplete: f.unlistedCount == 0, ExpiredNumbers: make(map[int64]uint64), End: f.listedEnd}
+	listing := segment.Listing{IsComplete: f.unlistedCount == 0}
 	for _, saved := range f.saved[f.unlistedCount:] {
 		if time.Since(saved.SavedAt) <= retention {
-			listing.Segments = append(listing.Segments, segment.Listed{Info: saved.Info, ExpiresAt: saved.SavedAt.Add(retention)})
-		} else {
-			listing.ExpiredNumbers[int64(saved.Duration.Round(time.Second)/time.Second)] = saved.Number
+			listing.Segments = append(listing.Segments, saved.Info)
 		}
 	}
 	return listing, f.listErr
@@ -185,4 +190,18 @@ func (f *fixture) changeState(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
+}
+
+// blockReload waits like delivery.Service.BlockReload.
+func (f *fixture) blockReload(ctx context.Context, writer http.ResponseWriter, _ token.Claims, mediaSequence uint64, deadline time.Time, respond delivery.ReloadHandler) {
+	snapshot, _ := f.WaitUntilCurrent(ctx)
+	if newest := snapshot.GetNewest().GetMediaSequence(); !snapshot.IsFinal && newest < mediaSequence && mediaSequence <= newest+delivery.MaxReloadLead {
+		_ = timing.WaitForChange(ctx, snapshot.Changed, min(time.Until(deadline), timeouts.HoldTime))
+	}
+	respond(writer, ctx.Err() != nil)
+}
+
+func (f *fixture) finalizeEnd() {
+	f.changeState(func() { f.hasEnded, f.isFinal = true, true })
+	f.saveSegments(0, nil) // Wakes the blocked reloads.
 }

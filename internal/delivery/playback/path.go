@@ -41,7 +41,7 @@ type sessionPath struct {
 	skipsBacklog bool
 }
 
-// getStartNumber returns the oldest segment that counts for the session's target duration, or 0 if that is unknown.
+// getStartNumber returns the oldest segment that counts for the session's target duration. With 0, all count.
 func (p sessionPath) getStartNumber() uint64 { return cmp.Or(p.firstNumber, p.startNumber) }
 
 // getSlotClaims returns the claims that identify the session's slot.
@@ -90,6 +90,8 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 	query.Del(api.QueryStale)
 	query.Del(api.QueryToken)
 	query.Del(api.QueryAwaitedSegment) // The request may have waited here already.
+	query.Del(api.QueryPolledSegment)
+	query.Del(queryAwaitedPart)
 	if !redirect.Moved || resource == resourceEntry {
 		// A player keeps the session URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))

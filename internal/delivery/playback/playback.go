@@ -1,5 +1,3 @@
-// Package playback serves streams to stock HLS players, under the admission and freshness rules
-// of package delivery. docs/playback.md describes the URLs.
 package playback
 
 import (
@@ -68,15 +66,13 @@ type Options struct {
 	Signer   *token.Signer
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
-	// EndedPlaylists is from ListEndedPlaylists of the previous process, or nil.
-	EndedPlaylists EndedPlaylists
 }
 
 // Service serves HLS on one server.
 type Service struct {
 	options     Options
 	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
-	blockReload func(context.Context, http.ResponseWriter, token.Claims, uint64, delivery.ReloadHandler)
+	blockReload func(context.Context, http.ResponseWriter, token.Claims, uint64, time.Time, delivery.ReloadHandler)
 	extendSlot  func(token.Claims, time.Duration)
 	catalog     *catalog
 	requests    *prometheus.CounterVec
@@ -92,7 +88,7 @@ func New(options Options) *Service {
 		},
 		blockReload: options.Delivery.BlockReload,
 		extendSlot:  options.Delivery.ExtendSlot,
-		catalog:     newCatalog(options.Window, options.EndedPlaylists, options.Logger),
+		catalog:     newCatalog(options.Window, options.Logger),
 		redirects:   redirectLog{streams: make(map[string]redirectRecord)},
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
@@ -128,7 +124,8 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 			err = respond(session)
 			session.Close()
 		}
-		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || errors.Is(err, errSegmentAwaited) || errors.Is(err, errReloadTimeout) ||
+			time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
 			return err
 		}
 	}

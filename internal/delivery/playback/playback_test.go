@@ -140,9 +140,9 @@ func TestPlaylistEndsOnlyIfNoBroadcastFollows(t *testing.T) {
 		if status := f.sendGet("/hls/show/index.m3u8").Code; status != http.StatusNotFound {
 			t.Errorf("entry status = %d, expected 404", status)
 		}
-		time.Sleep(segment.EndListDelay)
+		f.finalizeEnd()
 		if !f.expectListed(t, target, 1, 3).Endlist {
-			t.Errorf("playlist has no EXT-X-ENDLIST after %v", segment.EndListDelay)
+			t.Error("playlist has no EXT-X-ENDLIST after the final end")
 		}
 	})
 }
@@ -207,11 +207,11 @@ func TestRangeReloadWaitsForANewSegment(t *testing.T) {
 func TestBlockingReloadsEndAtAMoveAndBeforeAnAnnouncedSwitch(t *testing.T) {
 	f := newFixture(t)
 	f.saveSegments(3, nil)
-	target := f.joinStream(t, "index.m3u8") + "?_HLS_msn=4"
+	target := f.joinStream(t, "index.m3u8") + "?poll_msn=4"
 	checkReload := func(target string, expectedNumber uint64, expectsOffer bool) {
 		t.Helper()
 		var actual uint64
-		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, number uint64, respond delivery.ReloadHandler) {
+		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, number uint64, _ time.Time, respond delivery.ReloadHandler) {
 			actual = number
 			respond(writer, false)
 		}
@@ -232,7 +232,7 @@ func TestBlockingReloadsEndAtAMoveAndBeforeAnAnnouncedSwitch(t *testing.T) {
 func TestOutdatedReloadOpensNoSession(t *testing.T) {
 	f := newFixture(t)
 	f.openErrors = []error{errors.New("a session was opened")}
-	f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, respond delivery.ReloadHandler) {
+	f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, _ time.Time, respond delivery.ReloadHandler) {
 		respond(writer, true)
 	}
 	target := f.members[0].PublicURL + f.buildPath(1, playlistFile)
@@ -337,9 +337,11 @@ func FuzzSessionPath(f *testing.F) {
 	f.Add("1", "east", "2.ts", "hops=1")
 	f.Add("0", "a\"\n#EXT", "steering.json", "_HLS_pathway=%22")
 	f.Add("18446744073709551615", "west", "media.m3u8", "hops=-1")
+	f.Add("1", "east", "media.m3u8", "_HLS_msn=6&_HLS_part=x")
 	f.Add("-1", "east", "init-0.mp4", "")
 	fixture := newFixture(f)
 	fixture.saveSegments(5, nil)
+	fixture.finalizeEnd() // No reload blocks.
 	prefix := "/hls/show/s/" + fixture.SignToken() + "/"
 	f.Fuzz(func(t *testing.T, first, region, file, query string) {
 		values, _ := url.ParseQuery(query)

@@ -22,7 +22,7 @@ func setDuration(duration time.Duration) func(*segment.Segment) {
 }
 
 // restartServer discards all that the service of f remembers.
-func (f *fixture) restartServer() { f.service.catalog = newCatalog(f, nil, f.service.options.Logger) }
+func (f *fixture) restartServer() { f.service.catalog = newCatalog(f, f.service.options.Logger) }
 
 func (f *fixture) joinOtherPlayer(t *testing.T) {
 	snapshot, _ := f.WaitUntilCurrent(t.Context())
@@ -134,7 +134,8 @@ func TestBacklogOfAnyLengthIsListed(t *testing.T) {
 	})
 }
 
-func TestRewindListsNoSegmentThatIsAboutToExpire(t *testing.T) {
+// Between two saves, the holders keep every listed segment.
+func TestRewindListsNoSegmentThatWasAboutToExpireAtTheLatestSave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		for index := range 175 {
@@ -145,7 +146,7 @@ func TestRewindListsNoSegmentThatIsAboutToExpire(t *testing.T) {
 				f.restartServer()
 			}
 			first := f.fetchPlaylist(t, f.buildPath(0, playlistFile)).MediaSequence
-			if age := time.Since(f.saved[first-1].SavedAt); age > retention-10*time.Second {
+			if age := f.saved[len(f.saved)-1].SavedAt.Sub(f.saved[first-1].SavedAt); age > retention-10*time.Second {
 				t.Fatalf("the playlist lists segment %d at the age %v", first, age)
 			}
 		}
@@ -228,23 +229,6 @@ func TestSegmentAfterAJumpFromAnUnknownTailHasATag(t *testing.T) {
 	if body := f.sendGet(f.buildPath(1, playlistFile)).Body.String(); !strings.Contains(body, "#EXT-X-DISCONTINUITY\n") {
 		t.Errorf("playlist = %q, expected EXT-X-DISCONTINUITY", body)
 	}
-}
-
-func TestEndOfASilentBroadcastLeavesTimeForItsSuccessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.saveSegments(3, nil)
-		target := f.buildPath(1, playlistFile)
-		time.Sleep(2 * segment.EndListDelay)
-		f.expectListed(t, target, 1, 3)
-		f.hasEnded = true
-		for _, expected := range []bool{false, true} {
-			if actual := f.expectListed(t, target, 1, 3).Endlist; actual != expected {
-				t.Errorf("EXT-X-ENDLIST = %v, expected %v", actual, expected)
-			}
-			time.Sleep(segment.RestartDelay + time.Millisecond)
-		}
-	})
 }
 
 func TestSlotOutlastsTheWaitsThatTheServerCauses(t *testing.T) {

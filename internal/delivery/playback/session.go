@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
@@ -44,27 +43,20 @@ func parseFileName(file string) (resource string, number uint64) {
 }
 
 func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
-	path, claims, err := parseSessionPath(request, s.options.Signer)
+	path, _, err := parseSessionPath(request, s.options.Signer)
+	var directive reloadDirective
 	if err == nil && request.URL.RawQuery != "" && request.PathValue("file") == playlistFile {
-		// A playlist with EXT-X-ENDLIST gets no further segment.
-		if number, err := strconv.ParseUint(request.URL.Query().Get(api.QueryAwaitedSegment), 10, 64); err == nil && !s.catalog.hasEndedPlaylist(path.stream) {
-			request := request.Clone(request.Context()) // The server reuses the original.
-			blockedAt := time.Now()
-			s.blockReload(request.Context(), writer, claims, number, func(writer http.ResponseWriter, isOutdated bool) {
-				var err error
-				if isOutdated { // Only a player that still runs repeats the request.
-					err = &delivery.Redirect{Target: s.options.Self, Token: path.token, Reason: api.RedirectReasonForward}
-				}
-				s.writeSessionFile(writer, request, path, blockedAt, err)
-			})
-			return
-		}
+		directive = parseReloadDirective(request.URL.Query())
 	}
-	s.writeSessionFile(writer, request, path, time.Time{}, err)
+	if directive.mediaSequence != 0 {
+		s.serveBlockingReload(writer, request.Clone(request.Context()), path, directive) // The server reuses the original request.
+		return
+	}
+	s.writeSessionFile(writer, request, path, directive, err)
 }
 
-// writeSessionFile sends the requested file, or err if that is not nil. blockedAt is delivery.SessionRequest.BlockedAt.
-func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, blockedAt time.Time, err error) {
+// writeSessionFile sends the requested file, or err if that is not nil. It sends nothing while directive awaits a segment.
+func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, directive reloadDirective, err error) (isAnswered bool) {
 	api.SetPlaybackHeaders(writer.Header())
 	writer.Header().Set("Cache-Control", "private") // A shared cache would serve a segment after its signature has expired.
 	file := request.PathValue("file")
@@ -72,12 +64,17 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 	if err == nil {
 		// Chromium's own player, which sends Range, fails if a reload just after its start has no
 		// new segment. Players that time their reloads, such as hls.js, do not send it.
-		needsUnseenSegment := resource == resourcePlaylist && request.Header.Get("Range") != ""
+		needsUnseenSegment := resource == resourcePlaylist && directive.mediaSequence == 0 && request.Header.Get("Range") != ""
 		if needsUnseenSegment {
 			s.extendSlot(path.getSlotClaims(), timeouts.SlotLease)
 			s.catalog.waitForUnseenSegment(request.Context(), path.stream, path.viewerID)
 		}
-		if err = s.serveSessionFile(writer, request, path, resource, number, blockedAt); err == nil && needsUnseenSegment {
+		if err = s.serveSessionFile(writer, request, path, resource, number, directive); errors.Is(err, errSegmentAwaited) {
+			for _, name := range []string{api.HeaderRaid, api.HeaderRaidDelay, api.HeaderRaidID} { // The raid may be canceled during the next wait.
+				delete(writer.Header(), name)
+			}
+			return false
+		} else if err == nil && needsUnseenSegment {
 			s.catalog.markSeen(path.stream, path.viewerID)
 		}
 	}
@@ -86,20 +83,17 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	s.finishRequest(writer, request, resource, err, func(token string) string {
 		path.token = token
-		previous := s.catalog.getProgress(path.stream, path.viewerID)
-		targetDuration := max(path.targetDuration, previous.targetDuration)
+		targetDuration := s.catalog.getTargetDuration(path)
 		s.redirects.recordRedirect(path.stream, targetDuration)
-		if previous.startNumber != path.getStartNumber() { // The bounds are those of another session of this viewer.
-			return path.buildPath(file)
-		}
 		if resource == resourcePlaylist {
 			setTargetDuration(request.URL, targetDuration)
 		}
 		if path.firstNumber != 0 { // The next server may lag.
-			path.firstNumber = max(path.firstNumber, previous.firstNumber)
+			path.firstNumber = max(path.firstNumber, s.catalog.getProgress(path.stream, path.viewerID).firstNumber)
 		}
 		return path.buildPath(file)
 	})
+	return true
 }
 
 func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {
@@ -113,7 +107,7 @@ func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request)
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64, blockedAt time.Time) error {
+func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Request, path sessionPath, resource string, number uint64, directive reloadDirective) error {
 	if resource == resourceUnknown {
 		return api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "an HLS session has no file %q", request.PathValue("file"))
 	}
@@ -123,11 +117,11 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, receivedAt := request.Context(), time.Now()
 	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
-	viewer.BlockedAt = blockedAt
+	viewer.BlockedAt = directive.blockedAt
 	respond := func(session Session) error {
 		switch resource {
 		case resourcePlaylist:
-			return s.servePlaylist(writer, request, session, path, receivedAt)
+			return s.servePlaylist(writer, request, session, path, directive, receivedAt)
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, number)
 		default:
@@ -151,7 +145,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, session Session, path sessionPath, receivedAt time.Time) error {
+func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, session Session, path sessionPath, directive reloadDirective, receivedAt time.Time) error {
 	isProven := !session.GetProofTime().Before(receivedAt)
 	snapshot, err := session.WaitUntilCurrent(request.Context())
 	if err != nil {
@@ -161,9 +155,6 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	notice.SetHeaders(writer.Header(), snapshot.Ended)
 	if len(snapshot.Segments) == 0 {
 		return api.NewOfflineProblem(path.stream)
-	}
-	if err := s.checkJump(request, path, snapshot.GetNewest().Number); err != nil {
-		return err
 	}
 	session.CommitSlot()
 	listed, err := s.catalog.continuePlaylist(path, snapshot, session.GetAdmissionTime(), isProven)
@@ -175,7 +166,13 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	}
 	// A browser caches the 301 of a move for one exact URL, so a player that was redirected must keep its
 	// query constant. An announced switch needs an idle connection.
-	canBlockReload := path.targetDuration == 0 && (notice.To == "" || time.Until(notice.SwitchAt) > timeouts.SilenceTimeout)
+	isSwitchDue := notice.To != "" && time.Until(notice.SwitchAt) <= timeouts.SilenceTimeout
+	if err := directive.checkPlaylist(listed); errors.Is(err, errSegmentAwaited) && isSwitchDue {
+		return s.newPlainReloadRedirect(path)
+	} else if err != nil {
+		return err
+	}
+	canBlockReload := path.targetDuration == 0 && !isSwitchDue
 	writeDocument(writer, playlistContentType, formatMediaPlaylist(listed.infos, listed.targetDuration, canBlockReload, listed.hasEnded))
 	return nil
 }

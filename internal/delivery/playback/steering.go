@@ -74,7 +74,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
 	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
 		path.token = signer.SignToken(claims)
-		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatStartQuery("?")
+		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatStartQuery()
 	}
 
 	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount, 1) {
@@ -82,7 +82,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 		backupClaims.Server = backup.ID
 		path.token = signer.SignToken(backupClaims)
 		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
-		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile) + "?" + queryBackupPathway + "=1" + path.formatStartQuery("&")}
+		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile) + path.formatStartQuery()}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 		if clone.ID != currentPathway {
 			manifest.PathwayPriority = append(manifest.PathwayPriority, clone.ID)

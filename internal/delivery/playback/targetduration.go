@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // queryTargetDuration carries a session's EXT-X-TARGETDURATION, in seconds, to its next server.
@@ -21,12 +23,12 @@ func parseStartNumber(sessionURL *url.URL) uint64 {
 	return number
 }
 
-// formatStartQuery returns the query parameter of p.startNumber after separator, or "" if that is 0.
-func (p sessionPath) formatStartQuery(separator string) string {
+// formatStartQuery returns the query with p.startNumber, or "" if that is 0.
+func (p sessionPath) formatStartQuery() string {
 	if p.startNumber == 0 {
 		return ""
 	}
-	return separator + queryStartNumber + "=" + strconv.FormatUint(p.startNumber, 10)
+	return "?" + queryStartNumber + "=" + strconv.FormatUint(p.startNumber, 10)
 }
 
 // parseTargetDuration returns 0 for a missing or malformed value.
@@ -42,4 +44,20 @@ func setTargetDuration(playlistURL *url.URL, targetDuration time.Duration) {
 		query.Set(queryTargetDuration, strconv.Itoa(int(targetDuration/time.Second)))
 		playlistURL.RawQuery = query.Encode()
 	}
+}
+
+// computeTargetDuration returns the EXT-X-TARGETDURATION of the session's playlist that ends with newest. It covers
+// every segment since the session's start, so it never falls.
+func (p sessionPath) computeTargetDuration(newest *segment.Info) time.Duration {
+	return max(p.targetDuration, segment.RoundDuration(newest.Duration), newest.DurationPeaks.GetTargetDuration(p.getStartNumber()))
+}
+
+// getTargetDuration is computeTargetDuration for the newest segment that this server has listed. Without one, it returns that of the URL.
+func (c *catalog) getTargetDuration(path sessionPath) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if index := c.indexes[path.stream]; index != nil && index.newest != nil {
+		return path.computeTargetDuration(&index.newest.Info)
+	}
+	return path.targetDuration
 }

@@ -615,22 +615,12 @@ type DescribeResponse struct {
 	// The number of segments of the window that the server lacks.
 	MissingCount int64      `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	Segments     []*Segment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The time until the expiry of each of segments.
-	RemainingNanos []int64 `protobuf:"varint,20,rep,packed,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
 	// True if the server is a holder of route.epoch, which may be sealed.
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	// Message.disk_fault of the stream's holders and candidates, by server ID.
-	DiskFaults map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// True if the retention of one of segments has started again, so that the partner may expire it earlier.
-	HasRestartedRetention bool `protobuf:"varint,40,opt,name=has_restarted_retention,json=hasRestartedRetention,proto3" json:"has_restarted_retention,omitempty"`
-	// For each duration in rounded seconds, the highest such segment that the server has expired.
-	ExpiredNumbers map[int64]uint64 `protobuf:"bytes,41,rep,name=expired_numbers,json=expiredNumbers,proto3" json:"expired_numbers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The last segment of the broadcast if that has ended, and otherwise 0.
-	EndNumber uint64 `protobuf:"varint,42,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
-	// The time until segment.BroadcastEnd.ReturnDeadline of that end. It is negative after the deadline.
-	ReturnDelayNanos int64 `protobuf:"zigzag64,43,opt,name=return_delay_nanos,json=returnDelayNanos,proto3" json:"return_delay_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	DiskFaults    map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -691,13 +681,6 @@ func (x *DescribeResponse) GetSegments() []*Segment {
 	return nil
 }
 
-func (x *DescribeResponse) GetRemainingNanos() []int64 {
-	if x != nil {
-		return x.RemainingNanos
-	}
-	return nil
-}
-
 func (x *DescribeResponse) GetIsHolder() bool {
 	if x != nil {
 		return x.IsHolder
@@ -710,34 +693,6 @@ func (x *DescribeResponse) GetDiskFaults() map[string]string {
 		return x.DiskFaults
 	}
 	return nil
-}
-
-func (x *DescribeResponse) GetHasRestartedRetention() bool {
-	if x != nil {
-		return x.HasRestartedRetention
-	}
-	return false
-}
-
-func (x *DescribeResponse) GetExpiredNumbers() map[int64]uint64 {
-	if x != nil {
-		return x.ExpiredNumbers
-	}
-	return nil
-}
-
-func (x *DescribeResponse) GetEndNumber() uint64 {
-	if x != nil {
-		return x.EndNumber
-	}
-	return 0
-}
-
-func (x *DescribeResponse) GetReturnDelayNanos() int64 {
-	if x != nil {
-		return x.ReturnDelayNanos
-	}
-	return 0
 }
 
 type ReadRequest struct {
@@ -1108,27 +1063,18 @@ const file_internal_ingest_ingestpb_service_proto_rawDesc = "" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
 	"saveRecord\x12%\n" +
-	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\xb2\x05\n" +
+	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\xee\x02\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x123\n" +
-	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12'\n" +
-	"\x0fremaining_nanos\x18\x14 \x03(\x03R\x0eremainingNanos\x12\x1b\n" +
+	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12\x1b\n" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x12Q\n" +
 	"\vdisk_faults\x18< \x03(\v20.bitlark.ingest.DescribeResponse.DiskFaultsEntryR\n" +
-	"diskFaults\x126\n" +
-	"\x17has_restarted_retention\x18( \x01(\bR\x15hasRestartedRetention\x12]\n" +
-	"\x0fexpired_numbers\x18) \x03(\v24.bitlark.ingest.DescribeResponse.ExpiredNumbersEntryR\x0eexpiredNumbers\x12\x1d\n" +
-	"\n" +
-	"end_number\x18* \x01(\x04R\tendNumber\x12,\n" +
-	"\x12return_delay_nanos\x18+ \x01(\x12R\x10returnDelayNanos\x1a=\n" +
+	"diskFaults\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
-	"\x13ExpiredNumbersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"`\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
@@ -1175,7 +1121,7 @@ func file_internal_ingest_ingestpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ingest_ingestpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_ingest_ingestpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
@@ -1191,37 +1137,35 @@ var file_internal_ingest_ingestpb_service_proto_goTypes = []any{
 	(*RetainRequest)(nil),    // 11: bitlark.ingest.RetainRequest
 	(*RetainResponse)(nil),   // 12: bitlark.ingest.RetainResponse
 	nil,                      // 13: bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	nil,                      // 14: bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	(*Segment)(nil),          // 15: bitlark.ingest.Segment
-	(*accesspb.Policy)(nil),  // 16: bitlark.access.Policy
+	(*Segment)(nil),          // 14: bitlark.ingest.Segment
+	(*accesspb.Policy)(nil),  // 15: bitlark.access.Policy
 }
 var file_internal_ingest_ingestpb_service_proto_depIdxs = []int32{
 	3,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
 	1,  // 1: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
 	4,  // 2: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 3: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	15, // 4: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	14, // 4: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
 	13, // 5: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	14, // 6: bitlark.ingest.DescribeResponse.expired_numbers:type_name -> bitlark.ingest.DescribeResponse.ExpiredNumbersEntry
-	1,  // 7: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
-	0,  // 8: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	15, // 9: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	10, // 10: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
-	16, // 11: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
-	15, // 12: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 13: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	6,  // 14: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	8,  // 15: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	11, // 16: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	5,  // 17: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	7,  // 18: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	9,  // 19: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	12, // 20: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 6: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
+	0,  // 7: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
+	14, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	10, // 9: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
+	15, // 10: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
+	14, // 11: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 12: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	6,  // 13: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	8,  // 14: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	11, // 15: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	5,  // 16: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	7,  // 17: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	9,  // 18: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	12, // 19: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_ingest_ingestpb_service_proto_init() }
@@ -1236,7 +1180,7 @@ func file_internal_ingest_ingestpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ingest_ingestpb_service_proto_rawDesc), len(file_internal_ingest_ingestpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

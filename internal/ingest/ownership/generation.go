@@ -1,11 +1,9 @@
 package ownership
 
 import (
-	"maps"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/segment"
 )
 
 // HeldStream is what a server keeps on disk about a stream, in case the metadata store loses it.
@@ -17,10 +15,6 @@ type HeldStream struct {
 	// ExpiredThrough is newer than that of Record. Without it, a recovery would take the expired segments of
 	// the epoch for lost ones.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
-	// WindowEndedThrough is the highest number whose window has ended. The next process restarts its retention, but lists it as expired.
-	WindowEndedThrough uint64 `json:"window_ended_through,omitempty"`
-	// ExpiredNumbers is segment.Listing.ExpiredNumbers.
-	ExpiredNumbers map[int64]uint64 `json:"expired_numbers,omitempty"`
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
@@ -30,9 +24,6 @@ type HeldStream struct {
 	// idleSincePrecision. Both are zero unless the broadcast is overdue.
 	IdleSince  time.Time `json:"idle_since,omitzero"`
 	IdleNumber uint64    `json:"idle_number,omitempty"`
-	// EndNumber and ReturnDeadline are segment.Listing.End, once that deadline has passed. The latter is a wall clock time, rounded down to TickInterval.
-	EndNumber      uint64    `json:"end_number,omitempty"`
-	ReturnDeadline time.Time `json:"return_deadline,omitzero"`
 }
 
 // The precisions limit the writes of an otherwise unchanged HeldStream.
@@ -67,14 +58,8 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 		restoreID = s.node.restoreID
 	}
 	held := HeldStream{
-		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough, WindowEndedThrough: s.findWindowEndedNumber(),
+		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough,
 		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision), RestoreID: restoreID,
-	}
-	if len(s.window.expiredNumbers) > 0 {
-		held.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
-	}
-	if s.end.LastNumber != 0 && s.node.now.After(s.end.ReturnDeadline) { // A broadcaster cannot return while its holders are down.
-		held.EndNumber, held.ReturnDeadline = s.end.LastNumber, s.node.getWallTime(s.end.ReturnDeadline).Truncate(TickInterval)
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
 		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
@@ -139,8 +124,6 @@ func (s *stream) getHeldStream() (held HeldStream, isHeld bool) {
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
 func (s *stream) restoreHeldStream(held HeldStream) {
 	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
-	maps.Copy(s.window.expiredNumbers, held.ExpiredNumbers)
-	s.end = segment.BroadcastEnd{LastNumber: held.EndNumber, ReturnDeadline: s.node.now.Add(held.ReturnDeadline.Sub(s.node.now))}
 	s.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdleNumber, held.IdleSince}
 	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
 	for key := range s.window.entries {

@@ -75,15 +75,9 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *in
 		response.MissingCount = int64(len(s.listMissing()))
 	}
 	if listSegments {
-		response.ExpiredNumbers = maps.Clone(s.window.expiredNumbers)
-		if s.end.LastNumber != 0 {
-			response.EndNumber, response.ReturnDelayNanos = s.end.LastNumber, int64(s.end.ReturnDeadline.Sub(now))
-		}
 		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
 			if stored := s.window.byNumber[number]; stored.isIntact() {
 				response.Segments = append(response.Segments, ingestpb.EncodeSegment(stored.SegmentRecord))
-				response.RemainingNanos = append(response.RemainingNanos, int64(s.getListedExpiry(stored).Sub(now)))
-				response.HasRestartedRetention = response.HasRestartedRetention || stored.hasRestartedRetention()
 			}
 		}
 	}

@@ -163,15 +163,21 @@ func (s *stream) handleMetadataError() {
 	}
 }
 
+// canUpdateBroadcast reports whether this server has saved a segment in its epoch, and may swap the record within that epoch.
+func (s *stream) canUpdateBroadcast() bool {
+	return s.role == roleOwner && s.isOpen() && s.record.Live && s.tail.Epoch == s.record.Epoch && s.transition == nil && s.canSwap()
+}
+
 // extendCeiling reserves numbers long before the owner needs them.
 func (s *stream) extendCeiling() {
-	if s.role != roleOwner || !s.isOpen() || !s.record.Live || s.transition != nil || !s.canSwap() {
+	if !s.canUpdateBroadcast() {
 		return
 	}
 	next, count := s.getNextNumber(), countReservedNumbers(s.tail.Duration)
-	if next+count/2 > s.record.Ceiling && s.tail.Epoch == s.record.Epoch {
+	if next+count/2 > s.record.Ceiling {
 		extended := s.record
 		extended.Ceiling = next + count
+		extended.Playlist.SequenceCeiling = extended.Ceiling - extended.Playlist.SequenceOffset
 		s.updateRecord(extended)
 	}
 }

@@ -51,6 +51,7 @@ func (s *stream) startSave(request *Request) {
 	if record.Discontinuity {
 		record.DiscontinuityCount += boundDiscontinuities(number - s.tail.Number)
 	}
+	record.Timeline = s.buildTimeline(record)
 	s.pending = &unsavedSegment{SegmentRecord: record, body: request.Body}
 	s.announceAssignment(record) // Precedes the write, from which a witness could later restore the segment.
 	s.storeEntry(newEntry(s.node.now, record, false), request.Body)
@@ -177,5 +178,5 @@ func (s *stream) publishProof(validAt time.Time) {
 		return
 	}
 	s.node.effects.PublishProof(s.record.GetLocation(),
-		segment.Proof{NewestNumber: s.tail.Number, Ended: !s.record.Live, ValidAt: validAt})
+		segment.Proof{NewestNumber: s.tail.Number, Ended: !s.record.Live, IsFinal: !s.record.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt})
 }

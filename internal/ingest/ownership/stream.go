@@ -7,7 +7,6 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -38,7 +37,8 @@ type stream struct {
 
 	window window
 	repair repair
-	end    segment.BroadcastEnd
+	// returnDeadline, unless zero, is when the end of the broadcast becomes final.
+	returnDeadline time.Time
 	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
 	unresolvedSince map[uint64]time.Time
 	// receiptWriteCount is the number of receipts that are being written.
@@ -132,13 +132,14 @@ func (s *stream) advanceState() {
 	s.answerPrepares()
 	s.expireDueEntries()
 	s.advanceRecovery()
+	s.updateReturnDeadline()
 	s.advanceTransition()
 	s.extendCeiling()
 	s.replaceVoters()
+	s.recordMaxDuration()
 	s.queryWitnesses()
 	s.advanceRepair()
 	s.advanceRead()
-	s.updateBroadcastEnd()
 }
 
 // isIdle reports whether the state may be discarded.

@@ -45,7 +45,7 @@ func (s *stream) findReason() Reason {
 		return ReasonFailover
 	case s.role != roleNone && (!s.node.canHold() || s.mustSucceedOwner()):
 		return ReasonHandover
-	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil || (s.bitrateChange.bitrateBps != 0 && s.pending == nil):
+	case s.sealReason == ReasonRetire || s.findBroadcastChange() != nil || s.isFinalEndDue() || (s.bitrateChange.bitrateBps != 0 && s.pending == nil):
 		return ReasonBroadcast
 	case s.resolution != nil && s.pending == nil:
 		return ReasonResolve
@@ -264,6 +264,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	}
 	next.ExpiredThrough = min(next.ExpiredThrough, next.FirstNumber-1)
 	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
+	next.Playlist = s.buildPlaylistState(next, duration)
 	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
 	next.FormerLeaseGroups = listFormerLeaseGroups(previous, next)
 	return next

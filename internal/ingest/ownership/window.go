@@ -46,8 +46,6 @@ type entry struct {
 	expiresAt time.Time // Applies only to a saved entry.
 	// maxExpiresAt bounds what retried uploads and refused fetches add to the retention.
 	maxExpiresAt time.Time
-	// partnerExpiresAt, unless zero, is the earliest expiry that a partner has listed after the retention had started again.
-	partnerExpiresAt time.Time
 	// isPostponed is true once postponeExpiry has covered the entry.
 	isPostponed bool
 }
@@ -92,18 +90,15 @@ type window struct {
 	expiredThrough uint64
 	nextExpiryAt   time.Time
 	pins           expiryPins
-	// expiredNumbers is segment.Listing.ExpiredNumbers. An HLS session's target duration outlasts its segments.
-	expiredNumbers map[int64]uint64
-	// mergedListing describes the latest call of MergePartnerListing.
-	mergedListing mergedListing
+	// unlistedThrough is the highest number whose retention ends within unlistMargin.
+	unlistedThrough uint64
 }
 
 func newWindow() window {
 	return window{
-		entries:        make(map[entryKey]*entry),
-		byNumber:       make(map[uint64]*entry),
-		byUpload:       make(map[uploadKey]*entry),
-		expiredNumbers: make(map[int64]uint64),
+		entries:  make(map[entryKey]*entry),
+		byNumber: make(map[uint64]*entry),
+		byUpload: make(map[uploadKey]*entry),
 	}
 }
 
@@ -198,15 +193,19 @@ func (w *window) findDueNumber(now time.Time) uint64 {
 		return due
 	}
 	w.nextExpiryAt = now.Add(expiryScanInterval)
-	for _, e := range w.byNumber {
-		if now.After(e.expiresAt) {
-			due = max(due, w.pins.limitExpiry(now, e.Number, e.maxExpiresAt))
+	checkExpiry := func(number uint64, expiresAt, maxExpiresAt time.Time) {
+		if now.After(expiresAt) {
+			due = max(due, w.pins.limitExpiry(now, number, maxExpiresAt))
+		}
+		if now.Add(unlistMargin).After(expiresAt) {
+			w.unlistedThrough = max(w.unlistedThrough, number)
 		}
 	}
+	for _, e := range w.byNumber {
+		checkExpiry(e.Number, e.expiresAt, e.maxExpiresAt)
+	}
 	for _, mark := range w.marks {
-		if now.After(mark.expiresAt) {
-			due = max(due, w.pins.limitExpiry(now, mark.number, mark.maxExpiresAt))
-		}
+		checkExpiry(mark.number, mark.expiresAt, mark.maxExpiresAt)
 	}
 	return due
 }
@@ -218,7 +217,11 @@ func (s *stream) expireDueEntries() {
 	if s.role == roleBackup && !s.partnerRestarted {
 		now = now.Add(-Retention)
 	}
-	s.expireThrough(s.window.findDueNumber(now))
+	due := s.window.findDueNumber(now)
+	if due > s.window.expiredThrough && s.role != roleNone && s.node.disk.isHealthy(s.node.now) { // A full disk needs the space.
+		due = s.window.excludeListedSegments(now, due)
+	}
+	s.expireThrough(due)
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
@@ -243,9 +246,6 @@ func (s *stream) expireThrough(number uint64) {
 	w.expiredThrough = number
 	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.number <= number })
 	for _, e := range w.entries {
-		if seconds := int64(e.Duration.Round(time.Second) / time.Second); e.saved && e.Number <= number {
-			w.expiredNumbers[seconds] = max(w.expiredNumbers[seconds], e.Number)
-		}
 		if !e.isWriting && e.Number <= number {
 			s.deleteEntry(e)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -61,8 +62,8 @@ type Player struct {
 	pending    []listedSegment
 	lastNumber uint64
 	hasEnded   bool
-	// awaitedNumber is the segment for which the next reload waits, or 0 if the server cannot block it.
-	awaitedNumber uint64
+	// awaitedSequence is the segment for which the next reload waits, or 0 if the server cannot block it.
+	awaitedSequence uint64
 	// requestAt is the earliest time of the next entry or playlist request.
 	requestAt time.Time
 }
@@ -181,19 +182,19 @@ func (p *Player) openEntry(ctx context.Context) error {
 	if err := multivariant.Unmarshal(fetched.body); err != nil {
 		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
 	}
-	p.lastNumber, p.awaitedNumber = 0, 0
+	p.lastNumber, p.awaitedSequence = 0, 0
 	p.playlistURL, err = fetched.finalURL.Parse(multivariant.Variants[0].URI)
 	return err
 }
 
-// reloadPlaylist times the next reload as RFC 8216, 6.3.4 requires. Like hls.js, it uses blocking
+// reloadPlaylist times the next reload as RFC 8216, 6.3.4 requires. Like the watch page, it uses bounded blocking
 // reloads where the server offers them.
 func (p *Player) reloadPlaylist(ctx context.Context) error {
 	startedAt := time.Now()
 	target := p.playlistURL
-	if p.awaitedNumber != 0 {
+	if p.awaitedSequence != 0 {
 		target = new(*target)
-		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+api.QueryAwaitedSegment+"="+strconv.FormatUint(p.awaitedNumber, 10), "&")
+		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+api.QueryPolledSegment+"="+strconv.FormatUint(p.awaitedSequence, 10), "&")
 	}
 	fetched, err := p.fetchFile(ctx, target, playlistTimeout)
 	if err != nil {
@@ -204,7 +205,10 @@ func (p *Player) reloadPlaylist(ctx context.Context) error {
 		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
 	}
 	for index, listed := range media.Segments {
-		number := uint64(media.MediaSequence + index)
+		number, err := strconv.ParseUint(strings.TrimSuffix(path.Base(listed.URI), path.Ext(listed.URI)), 10, 64)
+		if err != nil {
+			return fmt.Errorf("parse the segment number of URI %q: %w", listed.URI, err)
+		}
 		if number <= p.lastNumber || (p.lastNumber == 0 && index < len(media.Segments)-startSegmentCount) {
 			continue
 		}
@@ -215,13 +219,13 @@ func (p *Player) reloadPlaylist(ctx context.Context) error {
 		p.pending = append(p.pending, listedSegment{number, segmentURL})
 	}
 	interval := time.Duration(media.TargetDuration) * time.Second
-	if p.awaitedNumber == 0 { // A browser caches a 301 for one exact URL.
+	if p.awaitedSequence == 0 { // A browser caches a 301 for one exact URL.
 		p.playlistURL = fetched.permanentURL
 	}
-	if p.awaitedNumber = 0; len(p.pending) == 0 {
+	if p.awaitedSequence = 0; len(p.pending) == 0 {
 		interval /= 2
 	} else if media.ServerControl != nil && media.ServerControl.CanBlockReload {
-		interval, p.awaitedNumber = 0, p.pending[len(p.pending)-1].number+1
+		interval, p.awaitedSequence = 0, uint64(media.MediaSequence+len(media.Segments))
 	}
 	p.hasEnded, p.requestAt = media.Endlist, startedAt.Add(interval)
 	return nil

@@ -26,7 +26,7 @@ type fakeCluster struct {
 func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	elapsed, file, writer := time.Since(c.startedAt), path.Base(request.URL.Path), httptest.NewRecorder()
 	c.requests = append(c.requests, fmt.Sprintf("%d %s/%s", elapsed/time.Second, request.URL.Host, file))
-	if request.URL.Query().Get("_HLS_msn") == "6" {
+	if request.URL.Query().Get("poll_msn") == "6" {
 		time.Sleep(3*time.Second - elapsed)
 		elapsed = 3 * time.Second
 	}

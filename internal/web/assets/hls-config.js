@@ -83,7 +83,8 @@ function buildLoaderClass(downloads) {
     load(context, config, callbacks) {
       const download = downloads.get(context.url);
       if (!download) {
-        super.load(context, config, callbacks);
+        // A standard blocking reload can be silent for three target durations, which would hide a server that hangs.
+        super.load({ ...context, url: context.url.replace(/([?&])_HLS_msn=/, "$1poll_msn=") }, config, callbacks);
         return;
       }
       downloads.delete(context.url);

@@ -52,9 +52,9 @@ export class Player {
   #failureCount = 0;
   #progressAt = 0;
   #previousTime = 0;
-  /** @type {{sn: number, start: number} | undefined} A segment ahead with other tracks, which needs a new MediaSource. */
+  /** @type {{relurl?: string, start: number} | undefined} A segment ahead with other tracks, which needs a new MediaSource. */
   #rejectedFragment;
-  /** @type {{sn: number, start: number} | undefined} The latest segment that has contained the position. The playlist may no longer list it. */
+  /** @type {{relurl?: string, start: number} | undefined} The latest segment that has contained the position. The playlist may no longer list it. */
   #currentFragment;
   /** Whether the session has failed while the browser was offline. The next join would discard the buffer, so it waits. */
   #hasFailedOffline = false;
@@ -83,7 +83,8 @@ export class Player {
     });
     video.addEventListener("error", () => this.#retryJoin(describeMediaError(video.error?.message ?? "")));
     video.addEventListener("ended", () => {
-      this.#playedNumber = this.#hls?.latestLevelDetails?.endSN ?? this.#playedNumber;
+      const lastFragment = this.#hls?.latestLevelDetails?.fragments.at(-1);
+      this.#playedNumber = lastFragment ? getSegmentNumber(lastFragment) : this.#playedNumber;
       this.#waitForBroadcast("The broadcast has ended");
     });
     setInterval(() => this.#checkProgress(), 1000);
@@ -264,8 +265,9 @@ export class Player {
       }
     });
     let initialTracks = "";
-    let loadingFragment = { sn: 0, start: 0 };
-    hls.on(Hls.Events.FRAG_LOADING, (_, { frag: { sn, start } }) => typeof sn === "number" && (loadingFragment = { sn, start }));
+    /** @type {{relurl?: string, start: number}} */
+    let loadingFragment = { start: 0 };
+    hls.on(Hls.Events.FRAG_LOADING, (_, { frag: { sn, relurl, start } }) => typeof sn === "number" && (loadingFragment = { relurl, start }));
     hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
       const names = Object.keys(tracks).sort().join();
       if (!initialTracks) {
@@ -289,16 +291,16 @@ export class Player {
       }
       discontinuityCount = frag.cc;
     });
-    let lastListedNumber = Infinity;
+    let lastListedSequence = Infinity;
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details, networkDetails }) => {
       this.#setPlaylistUrl(details.url);
       this.#hasRequestFailed = false;
-      if (details.startSN > lastListedNumber + 1) {
-        // hls.js gives each omitted number a target duration. After the jump of a restore, its timestamp arithmetic would block the tab.
+      if (details.startSN > lastListedSequence + 1) {
+        // hls.js gives each omitted number a target duration. A rewound viewer would stall in that interval.
         this.#joinAt(this.#position);
         return;
       }
-      lastListedNumber = details.endSN;
+      lastListedSequence = details.endSN;
       Object.assign(hls.config, buildLatencyConfig(this.isLive, details));
       this.raid.readHeaders(details.url, (name) => getResponseHeader(networkDetails, name));
     });
@@ -414,7 +416,7 @@ export class Player {
     if (fragments && readyState > HTMLMediaElement.HAVE_NOTHING && currentTime > 0) {
       const fragment = fragments.findLast(({ start }) => start <= currentTime) ?? this.#currentFragment ?? fragments[0];
       this.#currentFragment = fragment;
-      this.#position = { segmentNumber: fragment.sn, offsetSeconds: currentTime - fragment.start };
+      this.#position = { segmentNumber: getSegmentNumber(fragment), offsetSeconds: currentTime - fragment.start };
     }
   }
 
@@ -448,7 +450,7 @@ export class Player {
     const rejected = this.#rejectedFragment;
     const isBufferExhausted = this.#video.readyState === HTMLMediaElement.HAVE_CURRENT_DATA && !this.#video.seeking; // The shorter track ends it.
     if (rejected && (isBufferExhausted || this.#video.currentTime > rejected.start - TOLERANCE_SECONDS / 2)) {
-      this.#joinAt({ segmentNumber: rejected.sn, offsetSeconds: 0 });
+      this.#joinAt({ segmentNumber: getSegmentNumber(rejected), offsetSeconds: 0 });
       return;
     }
     const details = this.#hls?.latestLevelDetails;
@@ -474,6 +476,14 @@ export class Player {
 function parseSlot(playlistUrl) {
   const [token, , region] = playlistUrl.split("?")[0].split("/").slice(-4).map(decodeURIComponent);
   return token ? { token, region } : {};
+}
+
+/**
+ * A media sequence number can differ from the segment number, which is in the file name.
+ * @param {{relurl?: string}} fragment
+ */
+function getSegmentNumber({ relurl }) {
+  return parseInt(relurl ?? "0");
 }
 
 /** @param {string} cause */

@@ -78,7 +78,8 @@ export async function openSession(entryUrl, position, playedNumber) {
   /** @type {(url: string, response: Response, extraTags?: string) => Promise<string>} */
   const readPlaylist = async (url, response, extraTags = "") => {
     const data = await response.text();
-    downloads.set(url, Promise.resolve({ response, data: data + extraTags }));
+    // hls.js rejects a variant whose CODECS has unsupported audio, although it can play the video.
+    downloads.set(url, Promise.resolve({ response, data: data.replace(/,CODECS="[^"]*"/, "") + extraTags }));
     return data;
   };
   // If its start position expires before its first request, hls.js follows EXT-X-START, which the media playlist sets to the live edge.

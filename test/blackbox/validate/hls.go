@@ -7,6 +7,9 @@ import (
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
+// minNumberFloor is below the Unix time in microseconds, to which numbers jump after a restore or a cold start of etcd.
+const minNumberFloor = 1e15
+
 // validatePlayer checks the promises on the exchanges of one HLS session.
 func (v *validator) validatePlayer(exchanges []*history.Exchange) {
 	var previous *history.Exchange // The latest playlist.
@@ -41,8 +44,11 @@ func (v *validator) validatePlaylist(e, previous *history.Exchange) {
 		return
 	}
 	for index, entry := range entries {
+		// Only the jump to a number floor makes the two numbers differ.
 		expected := e.Playlist.MediaSequence + uint64(index)
-		v.checkCondition(entry.Number == expected, "hls/wrong-sequence", e, "number %d has media sequence number %d", entry.Number, expected)
+		isAfterFloor := entry.Number >= minNumberFloor && (index == 0 || entry.Number == entries[index-1].Number+1 ||
+			entry.Number > entries[index-1].Number && entry.DiscontinuitySequence > entries[index-1].DiscontinuitySequence)
+		v.checkCondition(entry.Number == expected || isAfterFloor, "hls/wrong-sequence", e, "number %d has media sequence number %d", entry.Number, expected)
 		if index == 0 {
 			continue
 		}
@@ -63,8 +69,10 @@ func (v *validator) validatePlaylist(e, previous *history.Exchange) {
 	previousLast := previous.Playlist.Entries[len(previous.Playlist.Entries)-1]
 	v.checkCondition(last.Number >= previousLast.Number && e.Playlist.MediaSequence >= previous.Playlist.MediaSequence, "hls/playlist-regressed", e,
 		"it lists %d-%d after %d-%d from %s", e.Playlist.MediaSequence, last.Number, previous.Playlist.MediaSequence, previousLast.Number, previous.Node)
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if entry.Number == previousLast.Number {
+			sequence, expected := e.Playlist.MediaSequence+uint64(index), previous.Playlist.MediaSequence+uint64(len(previous.Playlist.Entries)-1)
+			v.checkCondition(sequence == expected, "hls/wrong-sequence", e, "the media sequence number of number %d changed from %d to %d", entry.Number, expected, sequence)
 			v.checkCondition(entry == previousLast, "hls/playlist-regressed", e, "the discontinuity sequence of number %d changed from %d to %d",
 				entry.Number, previousLast.DiscontinuitySequence, entry.DiscontinuitySequence)
 		}

@@ -1,0 +1,39 @@
+package playback
+
+import (
+	"fmt"
+	"strings"
+
+	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// bandwidthMarginPercent covers future segments, which the measured peak cannot include.
+const bandwidthMarginPercent = 10
+
+// formatVariantAttributes returns BANDWIDTH, CODECS and RESOLUTION for a session that starts with infos. It omits an
+// attribute that the newest segment of snapshot does not determine.
+func (c *catalog) formatVariantAttributes(stream string, snapshot *replica.Snapshot, infos []segment.Info) string {
+	var peakBps int64
+	for _, info := range infos {
+		peakBps = max(peakBps, info.PeakBitrateBps)
+	}
+	attributes := fmt.Sprintf("BANDWIDTH=%d", max(snapshot.Location.BitrateBps, peakBps+peakBps*bandwidthMarginPercent/100))
+	c.mu.Lock()
+	index := c.useIndex(stream)
+	index.addSnapshot(snapshot)
+	inspectNewest := index.inspectNewest
+	c.mu.Unlock()
+	return attributes + formatMediaAttributes(inspectNewest())
+}
+
+func formatMediaAttributes(format media.Format) (attributes string) {
+	if format.Codecs != nil {
+		attributes = fmt.Sprintf(",CODECS=%q", strings.Join(format.Codecs, ","))
+	}
+	if format.Width != 0 {
+		attributes += fmt.Sprintf(",RESOLUTION=%dx%d", format.Width, format.Height)
+	}
+	return attributes
+}

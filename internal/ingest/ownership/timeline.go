@@ -1,0 +1,88 @@
+package ownership
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	// maxProgramTimeLag exceeds a broadcaster's backlog. A longer silence has omitted media, so dates return to the clock.
+	maxProgramTimeLag = 30 * time.Second
+	// maxSequenceJump bounds how far media sequence numbers pass the reserved ones. hls.js gives each omitted number a
+	// target duration, and stalls at the jump to a number floor, which is about 2^50.
+	maxSequenceJump = 2 * maxReservedCount
+)
+
+// buildTimeline returns the timeline of next, the successor of s.tail.
+func (s *stream) buildTimeline(next metadata.SegmentRecord) segment.Timeline {
+	peaks := s.tail.DurationPeaks
+	if mayHaveNewerSegment(s.record, s.tail.Number) { // Viewers may have received skipped numbers.
+		peaks = peaks.AddSegment(next.Number-1, s.record.Playlist.MaxDuration)
+	}
+	return segment.Timeline{
+		ProgramTimeNanos: computeProgramTime(s.node.now, s.tail.Info, next.Info).UnixNano(),
+		SequenceOffset:   s.record.Playlist.SequenceOffset,
+		WindowStart:      max(s.tail.WindowStart, s.window.unlistedThrough+1, s.window.expiredThrough+1),
+		PeakBitrateBps:   computePeakBitrate(s.tail, next),
+		DurationPeaks:    peaks.AddSegment(next.Number, next.Duration),
+	}
+}
+
+// computeProgramTime dates next, which arrives at now. Continuous media continues the date of previous. Dates
+// overlap only if those of previous are a window ahead of the clock, as after a step of that clock.
+func computeProgramTime(now time.Time, previous, next segment.Info) time.Time {
+	continued, measured := time.Unix(0, previous.ProgramTimeNanos).Add(previous.Duration), now.Add(-next.Duration)
+	if lag := measured.Sub(continued); lag > maxProgramTimeLag || (next.Discontinuity && (lag > 0 || lag < -segment.WindowDuration)) {
+		return measured
+	}
+	return continued
+}
+
+// computePeakBitrate measures a segment of under half the duration of its predecessor together with that
+// predecessor, because RFC 8216, 4.1, does not count it alone.
+func computePeakBitrate(previous, next metadata.SegmentRecord) (peakBps int64) {
+	size, duration := next.Size, next.Duration
+	if previous.BroadcastID == next.BroadcastID {
+		if peakBps = previous.PeakBitrateBps; duration < previous.Duration/2 {
+			size, duration = size+previous.Size, duration+previous.Duration
+		}
+	}
+	return max(peakBps, int64(size)*8*int64(time.Second)/int64(max(duration, time.Millisecond)))
+}
+
+// buildPlaylistState returns the state for next, the successor of s.record. duration is that expected of its segments.
+func (s *stream) buildPlaylistState(next metadata.StreamRecord, duration time.Duration) metadata.PlaylistState {
+	state, tail := next.Playlist, next.Tail
+	if s.isFinalEndDue() && !next.Live {
+		state.FinalNumber = s.tail.Number
+	}
+	isTailKnown := !mayHaveNewerSegment(next, tail.Number)
+	if isTailKnown {
+		state.MaxDuration = 0
+	}
+	if next.BroadcastID == "" {
+		return state
+	}
+	state.MaxDuration = max(state.MaxDuration, segment.RoundDuration(duration))
+	state.SequenceOffset = max(state.SequenceOffset, tail.SequenceOffset)
+	if sequence := max(state.SequenceCeiling, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-state.SequenceOffset > sequence {
+		if tail.Number != 0 && isTailKnown {
+			sequence = tail.GetMediaSequence() + 1
+		}
+		state.SequenceOffset = next.FirstNumber - sequence
+	}
+	state.SequenceCeiling = next.Ceiling - state.SequenceOffset
+	return state
+}
+
+// recordMaxDuration stores a rise of the segment duration. No save waits for it, because saves outlast the metadata store.
+func (s *stream) recordMaxDuration() {
+	duration := segment.RoundDuration(s.tail.Duration)
+	if s.canUpdateBroadcast() && duration > s.record.Playlist.MaxDuration {
+		raised := s.record
+		raised.Playlist.MaxDuration = duration
+		s.updateRecord(raised)
+	}
+}

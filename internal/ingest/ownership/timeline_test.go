@@ -1,0 +1,67 @@
+package ownership
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// The previous segment's date ends at 0. Each segment lasts 2 s.
+func TestProgramTimeFollowsTheMediaAndReturnsToTheClock(t *testing.T) {
+	origin := time.Unix(1_800_000_000, 0)
+	previous := segment.Info{Duration: 2 * time.Second, Timeline: segment.Timeline{ProgramTimeNanos: origin.Add(-2 * time.Second).UnixNano()}}
+	for name, testCase := range map[string]struct {
+		arrivalSeconds, expectedSeconds int64
+		isDiscontinuous                 bool
+	}{
+		"backlog": {20, 0, false}, "early upload": {-9, 0, false}, "omitted media": {42, 40, false},
+		"new broadcast": {7, 5, true}, "early new broadcast": {-9, 0, true}, "new broadcast after a clock step": {-998, -1000, true},
+	} {
+		next := segment.Info{Duration: 2 * time.Second, Discontinuity: testCase.isDiscontinuous}
+		if actual := computeProgramTime(time.Unix(origin.Unix()+testCase.arrivalSeconds, 0), previous, next).Unix() - origin.Unix(); actual != testCase.expectedSeconds {
+			t.Errorf("%s: date = %d s, expected %d s", name, actual, testCase.expectedSeconds)
+		}
+	}
+}
+
+func TestPeakBitrateCoversTheBroadcast(t *testing.T) {
+	var previous metadata.SegmentRecord
+	for _, step := range []struct {
+		broadcastID string
+		size        int
+		duration    time.Duration
+		expectedBps int64
+	}{{"a", 1000, 2 * time.Second, 4000}, {"a", 500, 1960 * time.Millisecond, 4000}, {"a", 600, 40 * time.Millisecond, 4400}, {"b", 100, time.Second, 800}} {
+		next := metadata.SegmentRecord{BroadcastID: step.broadcastID, Info: segment.Info{Size: step.size, Duration: step.duration}}
+		if next.PeakBitrateBps = computePeakBitrate(previous, next); next.PeakBitrateBps != step.expectedBps {
+			t.Errorf("peak = %d bit/s, expected that of %+v", next.PeakBitrateBps, step)
+		}
+		previous = next
+	}
+}
+
+func TestMediaSequenceNumbersOmitTheJumpToANumberFloor(t *testing.T) {
+	const floor, ceiling = 1_800_000_000_000_000, 86_400
+	for name, testCase := range map[string]struct {
+		tailNumber, firstNumber, expected uint64
+		isUnresolved                      bool
+	}{
+		"no jump":                   {40, 41, 41, false},
+		"jump to the ceiling":       {40, ceiling + 1, ceiling + 1, false},
+		"floor with a known tail":   {40, floor, 41, false},
+		"floor with a lost tail":    {40, floor, ceiling + maxSequenceJump, true},
+		"floor without any segment": {0, floor, ceiling + maxSequenceJump, false},
+	} {
+		next := metadata.StreamRecord{BroadcastID: "a", FirstNumber: testCase.firstNumber, Ceiling: testCase.firstNumber + ceiling}
+		next.Tail.Number, next.Playlist.SequenceCeiling = testCase.tailNumber, ceiling
+		if testCase.isUnresolved {
+			next.Ranges = []metadata.EpochRange{{First: 41, Last: ceiling, Unresolved: true}}
+		}
+		state := new(stream).buildPlaylistState(next, DefaultDuration)
+		if actual := next.FirstNumber - state.SequenceOffset; actual != testCase.expected || state.SequenceCeiling != actual+ceiling {
+			t.Errorf("%s: media sequence numbers are %d to %d, expected %d and %d more", name, actual, state.SequenceCeiling, testCase.expected, ceiling)
+		}
+	}
+}
