@@ -11,7 +11,7 @@ const (
 	RouteUpload        = "PUT /v1/streams/{stream}/broadcasts/{broadcast}/segments/{index}"
 	RouteOpenBroadcast = "PUT /v1/streams/{stream}/broadcasts/{broadcast}"
 	RouteEndBroadcast  = "DELETE /v1/streams/{stream}/broadcasts/{broadcast}"
-	RouteHLSIngest     = "/ingest/{stream}/{key}/{file}"
+	RouteHLSIngest     = "/ingest/{stream}/{key}/{run}/{file...}"
 	RouteLive          = "GET /v1/streams/{stream}/live"
 	RouteLeave         = "DELETE /v1/streams/{stream}/live"
 	RouteSegment       = "GET /v1/streams/{stream}/segments/{number}"
@@ -19,20 +19,17 @@ const (
 	RouteHLSRewind     = "GET /hls/{stream}/rewind.m3u8"
 	RouteHLSSession    = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
 	RouteHLSLeave      = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"
-	// RouteHLSRunIngest is RouteHLSIngest for an encoder that names its run, with a number that rises at each restart.
-	RouteHLSRunIngest = "/ingest/{stream}/{key}/{run}/{file}"
+	// RouteHLSUnnamedIngest lacks the run name, and is refused with the corrected URL.
+	RouteHLSUnnamedIngest = "/ingest/{stream}/{key}/{file}"
 	// RouteHLSAnnouncement is open at a server while a directory node receives the file. Its body is empty.
-	RouteHLSAnnouncement = "POST " + RouteHLSIngest + "/arriving"
+	RouteHLSAnnouncement = "POST /ingest/{stream}/{key}/{run}/{file}/arriving"
 )
 
 // Header names.
 const (
 	HeaderDuration      = "Bitlark-Duration"
 	HeaderBitrate       = "Bitlark-Bitrate"
-	HeaderRequestID     = "Bitlark-Request-Id"    // Set by a directory node, on each of its attempts of one upload.
-	HeaderRequestStart  = "Bitlark-Request-Start" // Set likewise for HLS ingest, in RFC 3339 format.
-	HeaderRequestEnd    = "Bitlark-Request-End"
-	HeaderForwardedAt   = "Bitlark-Forwarded-At" // The time of the attempt, a space, and the directory node's ID.
+	HeaderRequestID     = "Bitlark-Request-Id" // Set by a directory node, on each of its attempts of one upload.
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"

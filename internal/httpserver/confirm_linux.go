@@ -22,15 +22,6 @@ func (s tcpSender) readInputAge() (time.Duration, error) {
 	return time.Duration(info.Last_data_recv) * time.Millisecond, nil
 }
 
-// readDataAges returns the times since the kernel last received and sent data, or zeros for a closed socket.
-func (s tcpSender) readDataAges() (inputAge, outputAge time.Duration) {
-	info, err := s.readTCPInfo()
-	if err != nil {
-		return 0, 0
-	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond, time.Duration(info.Last_data_sent) * time.Millisecond
-}
-
 func (s tcpSender) readTCPInfo() (info *unix.TCPInfo, err error) {
 	rawSocket, err := s.SyscallConn()
 	if err != nil {

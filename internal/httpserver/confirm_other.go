@@ -8,5 +8,3 @@ import (
 )
 
 func (tcpSender) readInputAge() (time.Duration, error) { return 0, errors.ErrUnsupported }
-
-func (tcpSender) readDataAges() (inputAge, outputAge time.Duration) { return 0, 0 }

@@ -19,8 +19,6 @@ type connection struct {
 	server     *server
 	socket     net.Conn
 	acceptedAt time.Time
-	// establishedAt precedes acceptedAt by the time in the listener's queue.
-	establishedAt time.Time
 	// ctx ends with the connection, and if the poller has it, when the peer disconnects.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -35,7 +33,6 @@ type connection struct {
 	isPolled         bool // The poller reports input, so a read does not wait for it.
 	isLastRequest    bool
 	hasServedRequest bool
-	isReused         bool         // The current request is not the first.
 	headerTimer      *time.Timer  // Ends a connection whose headers are late.
 	continuation     Continuation // Of the suspended request.
 	heldResponse     *response    // Complete, and not sent yet.
@@ -103,7 +100,7 @@ func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
 
 func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
 	c.bodyWatch.finishBody()
-	request.TLS, c.isReused, c.hasServedRequest = c.tlsState, c.hasServedRequest, true
+	request.TLS, c.hasServedRequest = c.tlsState, true
 	c.server.handler.ServeHTTP(writer, request)
 }
 

@@ -107,7 +107,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 }
 
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
-	var establishedAt time.Time
 	for acceptCount := uint(1); ; acceptCount++ {
 		if acceptCount%acceptsPerStep == 0 {
 			s.handshakes.waitUntilEmpty(ctx)
@@ -126,8 +125,6 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) e
 			continue
 		}
 		accepted := s.newConnection(socket)
-		establishedAt = accepted.readEstablishmentTime(establishedAt)
-		accepted.establishedAt = establishedAt
 		if evicted := s.Connections.addConnection(accepted); evicted != nil {
 			evicted.abortConnection()
 			s.warningLog.Do(func() {

@@ -145,7 +145,6 @@ func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
 func (*fakeMetadata) GetRestoreID() string                  { return "" }
 func (*fakeMetadata) GetFenceID() string                    { return "" }
 
-
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
 
 // serverMetadata is the view of one server, whose ID its hints need.

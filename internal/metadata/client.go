@@ -72,6 +72,7 @@ type Client struct {
 	endpoints *endpointSet
 	// A transaction of reads alone needs no write to etcd's log, so reads have their own batches.
 	reads, swaps *batcher
+	encoderLease encoderLease
 	replacements *batching.Queue[streamWrite, int64]
 	isRunning    func(context.Context, cluster.Member) bool
 	hasStopped   func(context.Context, cluster.Member) bool

@@ -21,3 +21,33 @@ func migrateCurrentEntry(entry KeyEntry, known Takedown) KeyEntry {
 func precedesUnorderedTakedown(entry KeyEntry, takedown Takedown) bool {
 	return takedown.KeyOrder == 0 && takedown.Epoch > entry.Takedown.Epoch && entry.Key.Digest != nil && entry.Key.Order < firstCountedOrder
 }
+
+// storedEncoder is an EncoderRecord, or the history of runs that release 61c0118 has stored under its key.
+type storedEncoder struct {
+	EncoderRecord
+	Runs []struct {
+		KeyDigest []byte `json:"key_digest"`
+		Last      struct {
+			RunName uint64 `json:"run_name"`
+			Index   uint64 `json:"index"`
+		} `json:"last"`
+		Section  []byte  `json:"section"`
+		EndIndex *uint64 `json:"end_index"`
+	} `json:"runs"`
+}
+
+// migrateRecord makes the last run of a history the first high-water mark.
+func (s storedEncoder) migrateRecord() EncoderRecord {
+	if len(s.Runs) == 0 {
+		return s.EncoderRecord
+	}
+	run := s.Runs[len(s.Runs)-1]
+	record := EncoderRecord{KeyDigest: run.KeyDigest, RunName: run.Last.RunName, MinIndex: run.Last.Index + 1}
+	if run.EndIndex != nil {
+		record.MinIndex = max(record.MinIndex, *run.EndIndex+1)
+	}
+	if run.Section != nil {
+		record.Sections = map[string][]byte{"": run.Section}
+	}
+	return record
+}

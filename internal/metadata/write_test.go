@@ -78,20 +78,17 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 		h.checkReplay("the publication of a window")
 		encoder, err := client.GetEncoder(t.Context(), "s")
 		requireSuccess(t, err)
-		encoder.SectionRequestIDs = append(encoder.SectionRequestIDs, 1)
-		returnedStream, returnedEncoder, err := client.SwapEncoder(t.Context(), "s", encoder)
+		encoder.RunName++
+		returnedEncoder, err := client.SwapEncoder(t.Context(), "s", encoder)
 		requireSuccess(t, err)
 		h.checkReplay("a swap of the encoder")
-		record, swapped, err := client.GetStreamAndEncoder(t.Context(), "s")
+		swapped, err := client.GetEncoder(t.Context(), "s")
 		requireSuccess(t, err)
-		if record.Revision == 0 || swapped.Revision <= encoder.Revision || len(swapped.SectionRequestIDs) != len(encoder.SectionRequestIDs) {
-			t.Errorf("GetStreamAndEncoder returned %+v and %+v, expected a stream and the successor of %+v", record, swapped, encoder)
+		if swapped.Revision <= encoder.Revision || swapped.RunName != encoder.RunName || !reflect.DeepEqual(returnedEncoder, swapped) {
+			t.Errorf("SwapEncoder returned %+v and GetEncoder %+v, expected the successor of %+v", returnedEncoder, swapped, encoder)
 		}
-		if returnedStream.Revision != record.Revision || !reflect.DeepEqual(returnedEncoder, swapped) {
-			t.Errorf("SwapEncoder returned %+v and %+v, expected %+v and %+v", returnedStream, returnedEncoder, record, swapped)
-		}
-		encoder.SectionRequestIDs = nil
-		_, returnedEncoder, err = client.SwapEncoder(t.Context(), "s", encoder)
+		encoder.RunName = 0
+		returnedEncoder, err = client.SwapEncoder(t.Context(), "s", encoder)
 		if err != nil || !reflect.DeepEqual(returnedEncoder, swapped) {
 			t.Errorf("SwapEncoder at an outdated revision returned %+v and %v, expected %+v", returnedEncoder, err, swapped)
 		}

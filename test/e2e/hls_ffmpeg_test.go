@@ -51,7 +51,7 @@ func startHLSEncoder(t *testing.T, baseURL, stream, key string, options ...strin
 	t.Helper()
 	return startExternalProgram(t, "ffmpeg", slices.Concat(mediatest.BuildEncoderArguments(600, true),
 		[]string{"-f", "hls", "-method", "PUT", "-ignore_io_errors", "1"}, options,
-		[]string{fmt.Sprintf("%s/ingest/%s/%s/index.m3u8", baseURL, stream, key)})...)
+		[]string{fmt.Sprintf("%s/ingest/%s/%s/%d/index.m3u8", baseURL, stream, key, time.Now().UnixNano())})...)
 }
 
 func listPlaylistURIs(playlist string) []string {
@@ -94,11 +94,10 @@ func TestFFmpegPublishesAndDecodesInAnotherRegion(t *testing.T) {
 		"mpegts-8s": "-hls_time 8 -hls_flags delete_segments",
 		"fmp4-2s":   "-hls_segment_type fmp4 -bsf:a aac_adtstoasc",
 	}
-	runNames := map[string]string{"mpegts-8s": fmt.Sprint(time.Now().UnixNano(), "/")}
 	for stream, options := range streams {
 		startExternalProgram(t, "ffmpeg", slices.Concat([]string{"-v", "warning", "-nostdin", "-re", "-i", sourcePath},
 			strings.Fields("-c copy -f hls -method PUT "+options),
-			[]string{fmt.Sprintf("%s/ingest/%s/%s/%sindex.m3u8", c.DirectoryURLs[0], stream, c.CreateKey(stream), runNames[stream])})...)
+			[]string{fmt.Sprintf("%s/ingest/%s/%s/1/index.m3u8", c.DirectoryURLs[0], stream, c.CreateKey(stream))})...)
 	}
 	decoders := make(map[string]*externalProgram)
 	for _, stream := range []string{"mpegts-1s", "fmp4-2s", "mpegts-8s"} {

@@ -19,8 +19,8 @@ func TestStalledUploadsAreBoundedAndBlockNoRetry(t *testing.T) {
 	const stalledCount, bufferedCount = 30, 4
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	for index, testCase := range []struct{ node, path string }{
-		{"server-0-0", "/v1/streams/STREAM/broadcasts/b/segments/0"}, {"server-0-0", "/ingest/STREAM/KEY/index0.ts"},
-		{"directory-0-0", "/v1/streams/STREAM/broadcasts/b/segments/0"}, {"directory-0-0", "/ingest/STREAM/KEY/index0.ts"},
+		{"server-0-0", "/v1/streams/STREAM/broadcasts/b/segments/0"}, {"server-0-0", "/ingest/STREAM/KEY/1/index0.ts"},
+		{"directory-0-0", "/v1/streams/STREAM/broadcasts/b/segments/0"}, {"directory-0-0", "/ingest/STREAM/KEY/1/index0.ts"},
 	} {
 		stream, baseURL := fmt.Sprint("stream-", index), c.GetNode(testCase.node).URL
 		key := c.CreateKey(stream)

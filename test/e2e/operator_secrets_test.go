@@ -115,7 +115,7 @@ func TestCredentialsNeverReachLogsOrMetrics(t *testing.T) {
 		var requests sync.WaitGroup
 		for _, id := range ids {
 			for _, route := range []string{
-				"PUT /ingest/encoder/" + otherKey + "/index0.ts", "PUT /ingest/encoder/" + otherKey + "/index.m3u8", "PUT /ingest/encoder/" + otherKey,
+				"PUT /ingest/encoder/" + otherKey + "/1/index0.ts", "PUT /ingest/encoder/" + otherKey + "/index.m3u8", "PUT /ingest/encoder/" + otherKey,
 				"PUT /ingest/encoder/" + wrongKey + "/index0.ts", "PUT /v1/streams/paid-1/broadcasts/second/segments/0",
 				"GET " + link.RequestURI(), "DELETE " + link.RequestURI(), "GET " + link.RequestURI() + "&%zz",
 				"GET /v1/streams/paid-1/segments/1?signature=" + signature, "GET /hls/paid-1/s/" + token + "~" + signature + "/1/region-0/0.ts",

@@ -93,7 +93,7 @@ func TestProxySettingsCarryEveryFrame(t *testing.T) {
 			t.Run(name+" to "+scheme, func(t *testing.T) {
 				proxyURL := startProxy(t, c, name, filepath.Dir(encrypted.CAFile))
 				startExternalProgram(t, "ffmpeg", slices.Concat([]string{"-v", "warning", "-nostdin", "-readrate", "4", "-i", sourcePath},
-					strings.Fields("-c copy -f hls -hls_flags omit_endlist -method PUT"), []string{proxyURL + "/ingest/" + name + "/" + c.CreateKey(name) + "/index.m3u8"})...)
+					strings.Fields("-c copy -f hls -hls_flags omit_endlist -method PUT"), []string{proxyURL + "/ingest/" + name + "/" + c.CreateKey(name) + "/1/index.m3u8"})...)
 				checkConsecutiveFrames(t, mediatest.DecodeFrames(t, waitForSegments(t, proxyURL, name, segmentCount)), sourceFrames, len(sourceFrames))
 				watched := mediatest.RunFFmpeg(t, nil, "-v", "error", "-analyzeduration", "1M", "-i", proxyURL+"/hls/"+name+"/index.m3u8",
 					"-map", "0:v", "-frames:v", fmt.Sprint(watchedFrameCount), "-vsync", "passthrough", "-f", "framecrc", "-")
@@ -144,7 +144,7 @@ func TestDirectoryNodeLogsATruncatedUpload(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	key := c.CreateKey("show")
 	body := io.MultiReader(bytes.NewReader(make([]byte, 100_000)), iotest.ErrReader(io.ErrClosedPipe))
-	if response, err := http.Post(c.DirectoryURLs[0]+"/ingest/show/"+key+"/index0.ts", "video/mp2t", body); err == nil {
+	if response, err := http.Post(c.DirectoryURLs[0]+"/ingest/show/"+key+"/1/index0.ts", "video/mp2t", body); err == nil {
 		response.Body.Close()
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {

@@ -27,7 +27,7 @@ func TestStreamListAndUploadHealth(t *testing.T) {
 	}
 	server := c.ListNodes(cluster.RoleServer, "region-1")[0]
 	waitForUploadStatus(t, c, http.StatusCreated, "lossy", keys["lossy"], "first", 4)
-	waitForStatus(t, http.StatusBadRequest, http.MethodPut, server.URL+"/ingest/lossy/"+keys["lossy"]+"/video.avi", "", "content")
+	waitForStatus(t, http.StatusBadRequest, http.MethodPut, server.URL+"/ingest/lossy/"+keys["lossy"]+"/1/video.avi", "", "content")
 	waitForStatus(t, http.StatusNoContent, http.MethodDelete, server.URL+"/v1/streams/ended/broadcasts/first", keys["ended"], "")
 	waitForUploadStatus(t, c, http.StatusUnauthorized, "wrong-key", "key", "first", 0)
 

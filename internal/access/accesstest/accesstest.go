@@ -40,7 +40,9 @@ func (p *Policies) GetPolicy(stream string) access.Policy {
 }
 
 // GetSecrets implements access.PolicySource.
-func (p *Policies) GetSecrets() credentials.Secrets { return credentials.Secrets{[]byte(PlaybackSecret)} }
+func (p *Policies) GetSecrets() credentials.Secrets {
+	return credentials.Secrets{[]byte(PlaybackSecret)}
+}
 
 // MergePolicy implements access.PolicyStore.
 func (p *Policies) MergePolicy(stream string, policy access.Policy) {

@@ -3,13 +3,15 @@ package hlsupload
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // lossHint ends the log messages about lost files. The encoder does not know of the loss.
-const lossHint = "; check the encoder's link and the proxy settings (docs/proxies.md)"
+const lossHint = "; check the encoder's link and the proxy settings (docs/operate/proxies.md)"
 
 // lossDetector reports the files that an encoder has numbered and that no server has saved.
 type lossDetector struct {
@@ -35,9 +37,19 @@ func (d *lossDetector) recordPlaylist(ctx context.Context, lastIndex uint64) {
 	}
 }
 
-func (d *lossDetector) reportLoss(lastIndex, fileCount uint64) {
-	d.service.lostCount.Add(float64(fileCount))
-	d.service.options.Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", lastIndex)
+// reportLoss counts the files between saved, which has waited in vain for its predecessor, and the previous segment of its run.
+func (d *lossDetector) reportLoss(ctx context.Context, saved *file, id metadata.RunID) {
+	fileCount := saved.listing.position
+	uploads, _ := d.service.options.Ingest.ListUploads(ctx, d.stream) // The playlist gives an estimate.
+	for _, upload := range uploads {
+		if upload.Index < saved.index-saved.listing.unusedIndexCount && strings.HasPrefix(upload.BroadcastID, id.GetBroadcastPrefix()) {
+			fileCount = saved.index - saved.listing.unusedIndexCount - upload.Index - 1
+		}
+	}
+	if fileCount > 0 {
+		d.service.lostCount.Add(float64(fileCount))
+		d.service.options.Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", saved.index-1)
+	}
 }
 
 // readNewestNumber returns 0 for an empty window.

@@ -1,40 +1,112 @@
 package hlsupload
 
 import (
+	"context"
+	"net/url"
+	"path"
 	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 )
 
-// listedFile is one entry of an encoder's media playlist.
-type listedFile struct {
-	uri string
-	// duration is 0 if it is malformed, or an integer, which RFC 8216 4.3.2.1 defines as rounded.
-	duration time.Duration
+const (
+	encryptionCause = "encrypted segments are not supported; remove -hls_enc and -hls_key_info_file, and make the stream private instead"
+	byteRangeCause  = "byte ranges are not supported; remove -hls_flags single_file and -hls_segment_size"
+	subtitleCause   = "subtitles are not supported and are not saved; add -sn"
+)
+
+// playlist is a playlist of ffmpeg. A multivariant playlist has no files.
+type playlist struct {
+	files    []listing
+	hasEnded bool
+	// refusal, unless empty, is the reason why the files cannot be played.
+	refusal string
 }
 
-// parsePlaylist returns no files for a multivariant playlist. It reads only EXTINF and EXT-X-ENDLIST,
-// because gohlslib rejects playlists that ffmpeg writes: sequence numbers above 2^31, and durations of 0.
-func parsePlaylist(text string) (files []listedFile, hasEnded bool, err error) {
+// parsePlaylist keeps the last maxTicketCount files. gohlslib is not used, because it rejects playlists that
+// ffmpeg writes: sequence numbers above 2^31, and durations of 0.
+func parsePlaylist(name, text string) (parsed playlist, err error) {
 	if !strings.HasPrefix(text, "#EXTM3U") {
-		return nil, false, api.NewInvalidRequest("the playlist starts with %.20q, expected #EXTM3U", text)
+		return parsed, api.NewInvalidRequest("the playlist starts with %.20q, expected #EXTM3U", text)
 	}
-	var next *listedFile
+	next, isEntry := listing{playlist: name}, false
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
-		switch attributes, isEntry := strings.CutPrefix(line, "#EXTINF:"); {
-		case isEntry:
-			next = new(listedFile)
+		switch tag, attributes, _ := strings.Cut(line, ":"); {
+		case tag == "#EXTINF":
+			next.duration, isEntry = 0, true
 			if seconds, _, _ := strings.Cut(attributes, ","); strings.Contains(seconds, ".") {
 				next.duration, _ = time.ParseDuration(seconds + "s")
 			}
-		case line == "#EXT-X-ENDLIST":
-			hasEnded = true
-		case next != nil && line != "" && line[0] != '#':
-			next.uri = line
-			files, next = append(files, *next), nil
+		case tag == "#EXT-X-MAP":
+			_, uri, _ := strings.Cut(attributes, `URI="`)
+			uri, _, _ = strings.Cut(uri, `"`)
+			next.section = getBaseName(uri)
+		case tag == "#EXT-X-KEY" && !strings.Contains(attributes, "METHOD=NONE"):
+			parsed.refusal = encryptionCause
+		case tag == "#EXT-X-BYTERANGE":
+			parsed.refusal = byteRangeCause
+		case tag == "#EXT-X-ENDLIST":
+			parsed.hasEnded = true
+		case isEntry && line != "" && line[0] != '#':
+			previous := next.fileName
+			next.fileName, next.unusedIndexCount, isEntry = parseFileName(getBaseName(line)), 0, false
+			if next.pattern == previous.pattern && next.index > previous.index {
+				next.unusedIndexCount = next.index - previous.index - 1
+			}
+			parsed.files = append(parsed.files[max(len(parsed.files)+1-maxTicketCount, 0):], next)
+			next.position++
 		}
 	}
-	return files, hasEnded, nil
+	if len(parsed.files) == 1 {
+		parsed.files[0].isOnlyFile = true
+	}
+	return parsed, nil
+}
+
+// getBaseName returns a copy of the last path element of uri, or "" if no request can have that name.
+func getBaseName(uri string) string {
+	uri, _, _ = strings.Cut(uri, "?")
+	name, err := url.PathUnescape(path.Base(uri))
+	if err != nil || len(name) > maxFileNameBytes {
+		return ""
+	}
+	return strings.Clone(name)
+}
+
+// applyPlaylist records the listings of parsed, and ends the run's broadcast after its last file if parsed has ended.
+func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
+	if len(parsed.files) == 0 {
+		return nil
+	}
+	last := parsed.files[len(parsed.files)-1]
+	if path.Ext(last.name) == ".vtt" {
+		return api.NewInvalidRequest("playlist %.60q: %s", last.playlist, subtitleCause)
+	}
+	r.updateState(func() { r.listings.addPlaylist(parsed) })
+	if parsed.refusal != "" {
+		return r.refuseRun(ctx, parsed.refusal)
+	}
+	if r.losses.recordPlaylist(ctx, last.index); !parsed.hasEnded {
+		return nil
+	}
+	own := &ticket{runName: r.name, rank: last.index + 2}
+	if err := r.addTicket(own); err != nil {
+		return err
+	}
+	defer r.removeTicket(own)
+	return r.submitInOrder(ctx, own, func(awaitsPredecessor bool) error {
+		if r.getRecord().Variant.FilePattern == "" {
+			r.refreshRecord(ctx)
+		}
+		pattern := last.pattern
+		if variant := r.getRecord().Variant; variant.Playlist != "" && variant.Playlist != last.playlist {
+			return newVariantProblem(last.playlist)
+		} else if variant.Playlist != "" || (variant.FilePattern != "" && strings.HasSuffix(pattern, variant.FilePattern)) { // -hls_base_url prefixes the listed names.
+			pattern = variant.FilePattern
+		}
+		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}, last.index)
+	})
 }

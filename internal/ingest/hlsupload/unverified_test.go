@@ -86,7 +86,7 @@ func TestLargeUnverifiedFileIsSavedWholeOrRejected(t *testing.T) {
 			if sentBytes < len(body) {
 				expectedStatus, expectedBody, end = http.StatusBadRequest, "", io.ErrUnexpectedEOF
 			}
-			status := newTestServer(cluster).sendRequest(http.MethodPut, "/ingest/show/key/index0.mp4", io.MultiReader(strings.NewReader(body[:sentBytes]), iotest.ErrReader(end)))
+			status := newTestServer(cluster).sendRequest(http.MethodPut, "/ingest/show/key/1/index0.mp4", io.MultiReader(strings.NewReader(body[:sentBytes]), iotest.ErrReader(end)))
 			if saved := cluster.describeSaved(); status != expectedStatus || saved != expectedBody {
 				t.Errorf("with %d bytes, got status %d and saved %d bytes, expected %d and %d", sentBytes, status, len(saved), expectedStatus, len(expectedBody))
 			}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
@@ -157,9 +156,6 @@ func (t *failoverTransport) startAttempt(request *http.Request, server cluster.N
 	forwarded := request.Clone(ctx)
 	forwarded.URL.Scheme, forwarded.URL.Host = "http", string(server)
 	forwarded.ContentLength, forwarded.TransferEncoding, forwarded.Body = int64(len(t.body)), nil, nil
-	if t.needsEtcd {
-		forwarded.Header.Set(api.HeaderForwardedAt, time.Now().UTC().Format(time.RFC3339Nano)+" "+string(t.options.Self.ID))
-	}
 	if len(t.body) > 0 {
 		forwarded.Body = io.NopCloser(bytes.NewReader(t.body))
 	}

@@ -216,9 +216,7 @@ func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	s.openPaths.Store(request.URL.Path, true)
 	body, _ := io.ReadAll(request.Body)
 	s.openPaths.Delete(request.URL.Path)
-	for _, name := range []string{api.HeaderRequestID, api.HeaderRequestStart, api.HeaderRequestEnd, api.HeaderForwardedAt} {
-		writer.Header()[name] = request.Header[name]
-	}
+	writer.Header()[api.HeaderRequestID] = request.Header[api.HeaderRequestID]
 	fmt.Fprintf(writer, "%s %s %s %s", s.id, request.Method, request.URL.RequestURI(), body)
 }
 

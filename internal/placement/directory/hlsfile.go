@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -27,16 +26,15 @@ const (
 func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Request, stream string) error {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	// A delay inside the cluster must not change the order or the pace of the files.
-	startedAt := httpserver.GetRequestStart(request).UTC().Format(time.RFC3339Nano)
-	request.Header.Set(api.HeaderRequestStart, startedAt)
-	announcementPath := path.Join("/ingest", stream, request.PathValue("key"), request.PathValue("file"), "arriving")
-	announcement := time.AfterFunc(announcementDelay, func() { f.announceFile(ctx, stream, announcementPath, startedAt) })
+	announcementPath := path.Join("/ingest", stream, request.PathValue("key"), request.PathValue("run"), request.PathValue("file"), "arriving")
+	announcement := time.AfterFunc(announcementDelay, func() { f.announceFile(ctx, stream, announcementPath) })
 	defer announcement.Stop()
+	if request.PathValue("run") == "" { // The server refuses the file.
+		announcement.Stop()
+	}
 	return f.bodies.UseBody(writer, request, stream, request.PathValue("key"), func(body []byte) error {
 		announcement.Stop()
 		receivedAt := time.Now()
-		request.Header.Set(api.HeaderRequestEnd, httpserver.GetRequestEnd(request).UTC().Format(time.RFC3339Nano))
 		for round := 1; ; round++ {
 			f := f.getLatestForwarder()
 			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
@@ -68,7 +66,7 @@ func (f *forwarder) getLatestForwarder() *forwarder {
 }
 
 // announceFile keeps a request of api.RouteHLSAnnouncement open at the stream's server until ctx ends.
-func (f *forwarder) announceFile(ctx context.Context, stream, requestPath, startedAt string) {
+func (f *forwarder) announceFile(ctx context.Context, stream, requestPath string) {
 	servers := f.listServers(stream, true)
 	if len(servers) == 0 {
 		return
@@ -77,7 +75,7 @@ func (f *forwarder) announceFile(ctx context.Context, stream, requestPath, start
 	context.AfterFunc(ctx, func() { bodyWriter.Close() })
 	request := &http.Request{
 		Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: string(servers[0]), Path: requestPath},
-		Header: http.Header{api.HeaderRequestStart: {startedAt}}, Body: body, ContentLength: -1,
+		Header: http.Header{}, Body: body, ContentLength: -1,
 	}
 	// Without the announcement, later files only wait for a shorter time.
 	if response, err := f.transport.RoundTrip(request.WithContext(ctx)); err == nil {

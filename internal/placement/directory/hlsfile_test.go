@@ -9,13 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 )
 
 func TestSlowFileIsAnnouncedToAServer(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const path = "/ingest/chess/" + streamKey + "/index2.ts"
+		const path = "/ingest/chess/" + streamKey + "/1/index2.ts"
 		isAnnounced := func() bool {
 			synctest.Wait()
 			for _, server := range f.servers {
@@ -46,16 +45,9 @@ func TestFileWaitsForTheReportsOfServers(t *testing.T) {
 			time.AfterFunc(12*time.Second, server.pauseServer(t))
 		}
 		time.Sleep(10 * time.Second)
-		sentAt := time.Now().UTC().Format(time.RFC3339Nano)
 		response := f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/index0.ts", "", "video", http.StatusOK)
 		checkMatch(t, response.Body.String(), ".* PUT .*/index0.ts video")
 		checkMatch(t, f.sendRequest(http.MethodPut, eastURL+"/ingest/chess/"+streamKey+"/7/index0.ts", "", "video", http.StatusOK).Body.String(), ".* PUT .*/7/index0.ts video")
-		checkMatch(t, response.Header().Get(api.HeaderForwardedAt), `\S+Z east-directory-0`)
-		for _, name := range []string{api.HeaderRequestStart, api.HeaderRequestEnd} {
-			if actual := response.Header().Get(name); actual != sentAt {
-				t.Errorf("%s after the wait = %q, expected the arrival at %s", name, actual, sentAt)
-			}
-		}
 	})
 }
 

@@ -143,7 +143,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteOpenBroadcast, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteEndBroadcast, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteHLSIngest, s.forwarder.handleUpload)
-	mux.HandleFunc(api.RouteHLSRunIngest, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteHLSUnnamedIngest, s.forwarder.handleUpload)
 	mux.Handle(api.RouteRotateKey, s.RequireAdmin(api.NewJSONHandler(s.rotateKey)))
 	mux.Handle(api.RouteStreamStatus, s.RequireAdmin(api.NewJSONHandler(s.getStreamStatus)))
 }

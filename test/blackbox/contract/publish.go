@@ -133,12 +133,13 @@ func probeFFmpegIngest(p *probe) {
 	prefix := "/ingest/" + p.stream + "/"
 	p.expectStatus("ffmpeg upload with a wrong key", p.sendRequest(http.MethodPut, prefix+"wrong/index0.ts", "x"), 401, "unauthorized")
 	p.expectStatus("ffmpeg playlist with a wrong key", p.sendRequest(http.MethodPut, prefix+"wrong/index.m3u8", "#EXTM3U\n#EXT-X-ENDLIST\n"), 401, "unauthorized")
+	p.expectStatus("ffmpeg upload without a run name", p.sendRequest(http.MethodPut, prefix+p.key+"/index0.ts", "x"), 400, "invalid-request")
 	for index := range 2 {
 		body := fmt.Sprint("opaque-", index)
-		saved := p.sendRequest(http.MethodPut, fmt.Sprintf("%s%s/index%d.ts", prefix, p.key, index), body)
+		saved := p.sendRequest(http.MethodPut, fmt.Sprintf("%s%s/1/index%d.ts", prefix, p.key, index), body)
 		p.checkCondition(saved.status/100 == 2, "ffmpeg upload: status %d, body %q", saved.status, saved.body)
 		for _, server := range p.cluster.ListNodes(deployment.RoleServer) {
-			repeated := p.sendRequest(http.MethodPut, fmt.Sprintf("%s%s%s/index%d.ts", server.URL, prefix, p.key, index), body)
+			repeated := p.sendRequest(http.MethodPut, fmt.Sprintf("%s%s%s/1/index%d.ts", server.URL, prefix, p.key, index), body)
 			p.checkCondition(repeated.status/100 == 2, "repeated ffmpeg upload: status %d, body %q", repeated.status, repeated.body)
 		}
 		p.expectBody("fetch of an ffmpeg upload", p.sendGet(p.buildPath(fmt.Sprint("/segments/", index+1))), body)

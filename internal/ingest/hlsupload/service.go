@@ -1,8 +1,3 @@
-// Package hlsupload accepts the output of ffmpeg's `-f hls -method PUT` and turns it into a broadcast.
-//
-// ffmpeg ignores responses, so no decision can be left to the client. The number in a file name is
-// the upload index, and a file needs no playlist. The window and a record in etcd describe each run
-// of the encoder, so any server can continue a broadcast. See decision for the rule.
 package hlsupload
 
 import (
@@ -16,6 +11,7 @@ import (
 	"net/http"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +21,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/requestbody"
@@ -46,12 +42,13 @@ const (
 	// encoderIdleTimeout exceeds the duration of every request.
 	encoderIdleTimeout = 5 * time.Minute
 	maxPlaylistBytes   = 4 << 20
+	maxFileNameBytes   = 255
 )
 
 // Ingest saves segments and reads the window. *ingest.Service implements it.
 type Ingest interface {
 	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
-	EndBroadcast(ctx context.Context, stream, key, broadcastID string) error
+	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
 	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
 }
@@ -59,9 +56,8 @@ type Ingest interface {
 // Metadata is the part of *metadata.Client that the Service uses.
 type Metadata interface {
 	VerifyKey(ctx context.Context, stream, key string) error
-	GetStreamAndEncoder(ctx context.Context, stream string) (metadata.StreamRecord, metadata.EncoderRecord, error)
 	GetEncoder(ctx context.Context, stream string) (metadata.EncoderRecord, error)
-	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) (metadata.StreamRecord, metadata.EncoderRecord, error)
+	SwapEncoder(ctx context.Context, stream string, record metadata.EncoderRecord) (metadata.EncoderRecord, error)
 }
 
 // Options configures a Service.
@@ -79,11 +75,10 @@ type Options struct {
 
 // Service serves api.RouteHLSIngest on one server.
 type Service struct {
-	options      Options
-	rejections   *prometheus.CounterVec
-	restartCount prometheus.Counter
-	lostCount    prometheus.Counter
-	keyWaiters   *semaphore.Weighted
+	options    Options
+	rejections *prometheus.CounterVec
+	lostCount  prometheus.Counter
+	keyWaiters *semaphore.Weighted
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[encoderKey]*encoder
@@ -102,19 +97,16 @@ func New(options Options) *Service {
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
 		}, []string{"status"}),
-		restartCount: factory.NewCounter(prometheus.CounterOpts{
-			Name: "bitlark_hls_ingest_restarts_total", Help: "Encoder restarts that HLS ingest has detected.",
-		}),
 		lostCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_lost_files_total", Help: "Segment files that an encoder has numbered and that no server has saved.",
 		}),
 	}
 }
 
-// RegisterRoutes adds api.RouteHLSIngest, api.RouteHLSRunIngest and api.RouteHLSAnnouncement to mux.
+// RegisterRoutes adds api.RouteHLSIngest, api.RouteHLSUnnamedIngest and api.RouteHLSAnnouncement to mux.
 func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 	mux.HandleFunc(api.RouteHLSIngest, s.handleFile)
-	mux.HandleFunc(api.RouteHLSRunIngest, s.handleFile)
+	mux.HandleFunc(api.RouteHLSUnnamedIngest, s.handleFile)
 	mux.HandleFunc(api.RouteHLSAnnouncement, s.handleAnnouncement)
 }
 
@@ -145,19 +137,7 @@ func (s *Service) useEncoder(stream, key string) *encoder {
 // handleAnnouncement makes later files wait, for as long as the empty body is open, for a file that
 // a directory node is still receiving.
 func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.Request) {
-	stream, err := api.GetStreamName(request)
-	if err == nil {
-		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
-	}
-	if err == nil {
-		source, announced := s.useEncoder(stream, request.PathValue("key")), newTicket(request, readEntryTime(request, api.HeaderRequestStart, 0, time.Now()))
-		source.queue.addTicket(announced)
-		defer source.queue.removeTicket(announced)
-		buffered := s.options.UploadBudget.BeginUpload(stream, source.key)
-		defer buffered.Close()
-		_, err = buffered.ReadBody(writer, request, 0)
-	}
-	if err != nil {
+	if err := s.serveAnnouncement(writer, request); err != nil {
 		writer.Header().Set("Connection", "close") // net/http would otherwise wait for the end of the body.
 		api.WriteError(writer, err)
 		return
@@ -165,31 +145,28 @@ func (s *Service) handleAnnouncement(writer http.ResponseWriter, request *http.R
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// entry is the arrival of a request at its first node.
-type entry struct {
-	metadata.EncoderRequest
-	// clockOffset is how far the clock of that node is behind.
-	clockOffset time.Duration
-}
-
-// describeEntry returns the facts about request that are the same in each attempt of a directory node.
-// It has started at this server at startedAt, and its handler at receivedAt.
-func (e *encoder) describeEntry(request *http.Request, startedAt, receivedAt time.Time) (described entry, err error) {
-	if name := request.PathValue("run"); name != "" {
-		if described.RunName, err = strconv.ParseUint(name, 10, 64); err != nil || described.RunName == 0 {
-			return described, api.NewInvalidRequest("run is %.80q, expected a positive 64-bit integer, such as the start time of the encoder", name)
-		}
+func (s *Service) serveAnnouncement(writer http.ResponseWriter, request *http.Request) error {
+	stream, err := api.GetStreamName(request)
+	if err == nil {
+		err = s.verifyKey(request.Context(), stream, request.PathValue("key"))
 	}
-	described.clockOffset = e.clocks.measureOffset(request, receivedAt)
-	described.StartedAt = readEntryTime(request, api.HeaderRequestStart, described.clockOffset, startedAt)
-	nonce, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	described.RequestID = encodeRequestID(described.StartedAt, cmp.Or(nonce, rand.Uint64()))
-	return described, nil
+	if err != nil {
+		return err
+	}
+	source, err := s.openRun(stream, request)
+	if err != nil {
+		return err
+	}
+	return s.useMediaBody(writer, request, source, 0, func([]byte, *ticket) error { return nil })
 }
 
-func newTicket(request *http.Request, startedAt time.Time) *ticket {
-	index, hasIndex := parseFileIndex(request.PathValue("file"))
-	return &ticket{index: index, hasIndex: hasIndex, mayBeSection: api.MayBeInitializationSection(request), startedAt: startedAt}
+// openRun returns the run in the URL of request, whose key is valid.
+func (s *Service) openRun(stream string, request *http.Request) (*run, error) {
+	name, err := strconv.ParseUint(request.PathValue("run"), 10, 64)
+	if err != nil || name == 0 {
+		return nil, api.NewInvalidRequest("the URL has no run name, a positive integer that rises with each start of ffmpeg; use /ingest/%s/KEY/$(date +%%s%%N)/index.m3u8", stream)
+	}
+	return s.useEncoder(stream, request.PathValue("key")).openRun(name), nil
 }
 
 func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) {
@@ -209,7 +186,6 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
-	startedAt, receivedAt := httpserver.GetRequestStart(request), time.Now()
 	stream, err := s.authorizeRequest(writer, request, api.MayBeInitializationSection(request))
 	if err != nil {
 		return err
@@ -223,16 +199,25 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 		writer.Header().Set("Allow", "PUT, POST, DELETE")
 		return api.NewProblem(http.StatusMethodNotAllowed, api.ProblemInvalidRequest, "method is %s, expected PUT, POST or DELETE", request.Method)
 	}
-	name, source := request.PathValue("file"), s.useEncoder(stream, request.PathValue("key"))
-	described, err := source.describeEntry(request, startedAt, receivedAt)
+	name := request.PathValue("file")
+	source, err := s.openRun(stream, request)
 	switch extension := path.Ext(name); {
 	case err != nil:
+	case len(name) > maxFileNameBytes || strings.Contains(name, "/"):
+		err = api.NewInvalidRequest("file name is %.60q, expected at most %d bytes and no directory; a run has only one variant", name, maxFileNameBytes)
 	case extension == ".m3u8":
-		err = s.servePlaylist(writer, request, source, described)
+		err = s.servePlaylist(writer, request, source)
 	case extension == ".ts", extension == ".m4s", extension == ".mp4":
-		err = s.serveMedia(writer, request, source, described)
+		source.losses.recordFileRequest()
+		err = s.useMediaBody(writer, request, source, s.options.MaxSegmentBytes, func(body []byte, own *ticket) error {
+			return source.serveMedia(writer, request, body, own)
+		})
+	case extension == ".vtt":
+		err = api.NewInvalidRequest("file %.60q: %s", name, subtitleCause)
+	case extension == ".key":
+		err = api.NewInvalidRequest("file %.60q: %s", name, encryptionCause)
 	default:
-		err = api.NewInvalidRequest("file name is %.80q, expected the extension .m3u8, .ts, .m4s or .mp4", name)
+		err = api.NewInvalidRequest("file name is %.60q, expected the extension .m3u8, .ts, .m4s or .mp4", name)
 	}
 	if err != nil {
 		// The encoder does not read the response, so only the operator can see the cause.
@@ -292,88 +277,77 @@ func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, bu
 	return body, err
 }
 
-func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *encoder, described entry) error {
+func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *run) error {
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
 	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
 	if err != nil {
 		return err
 	}
-	receivedAt := time.Now()
-	files, hasEnded, err := parsePlaylist(string(body))
+	parsed, err := parsePlaylist(strings.Clone(request.PathValue("file")), string(body))
 	if err != nil {
-		return err
-	}
-	if len(files) > 0 {
-		source.listings.addPlaylist(files, hasEnded, described.StartedAt)
-		ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
-		defer cancel()
-		lastIndex, _ := parseFileIndex(files[len(files)-1].uri)
-		source.losses.recordPlaylist(ctx, lastIndex)
-		if hasEnded {
-			if err := source.endRun(ctx, playlistEnd{described.EncoderRequest, lastIndex, receivedAt}); err != nil {
-				return err
-			}
-		}
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-func (s *Service) serveMedia(writer http.ResponseWriter, request *http.Request, source *encoder, described entry) error {
-	name, queued := request.PathValue("file"), newTicket(request, described.StartedAt)
-	bitrateBps, err := ingest.ParseBitrate(request.Header)
-	if err != nil {
-		return err
-	}
-	source.losses.recordFileRequest()
-	// The ticket makes later files wait while this body arrives.
-	source.queue.addTicket(queued)
-	defer source.queue.removeTicket(queued)
-	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
-	defer buffered.Close()
-	body, err := s.readBody(writer, request, buffered, s.options.MaxSegmentBytes)
-	if err != nil {
-		return err
-	}
-
-	initialization, fragments, isMP4 := media.SplitMP4(body)
-	switch {
-	case len(initialization) > media.MaxInitializationBytes:
-		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initialization), media.MaxInitializationBytes)
-	case isMP4 && len(fragments) == 0:
-		section := metadata.InitializationSection{
-			EncoderRequest: described.EncoderRequest, KeyDigest: source.keyDigest, Body: bytes.Clone(initialization),
-			CompletedAt: readEntryTime(request, api.HeaderRequestEnd, described.clockOffset, getBodyEnd(request)),
-		}
-		source.queue.addSection(section)
-		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
-		defer cancel()
-		source.queue.removeTicket(queued)
-		if err := source.storeSection(ctx, section); err != nil {
-			return err
-		}
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
-	case len(body) == 0:
-		return api.NewInvalidRequest("file %.80q is empty", name)
-	case !isMP4 && path.Ext(name) != ".ts":
-		return api.NewInvalidRequest("file %.80q is not fragmented MP4", name)
-	case !queued.hasIndex:
-		return api.NewInvalidRequest("file name is %.80q, expected one that ends in a sequence number, such as index7.ts", name)
-	}
-
-	complete := newFile(described.EncoderRequest, queued.index, body)
-	complete.bitrateBps = bitrateBps
-	if err := source.queue.attachFile(queued, complete); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 	defer cancel()
-	result, err := source.saveFile(ctx, complete)
+	if err = source.applyPlaylist(ctx, parsed); err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// useMediaBody holds a ticket while the body of request arrives, and while it calls use.
+func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request, source *run, maxBytes int, use func([]byte, *ticket) error) error {
+	own := &ticket{runName: source.name, isArriving: true}
+	if name := parseFileName(request.PathValue("file")); name.pattern != "" {
+		own.rank = name.index + 1
+	}
+	if err := source.addTicket(own); err != nil {
+		return err
+	}
+	defer source.removeTicket(own)
+	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
+	defer buffered.Close()
+	body, err := s.readBody(writer, request, buffered, maxBytes)
 	if err != nil {
 		return err
 	}
-	result.WriteAcknowledgement(writer)
-	return nil
+	source.updateState(func() { own.isArriving = false })
+	return use(body, own)
+}
+
+// serveMedia stores an initialization section, or saves a segment file.
+func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body []byte, own *ticket) error {
+	name := strings.Clone(request.PathValue("file"))
+	bitrateBps, err := ingest.ParseBitrate(request.Header)
+	if err != nil {
+		return err
+	}
+	section, fragments, isMP4 := media.SplitMP4(body)
+	if len(section) > media.MaxInitializationBytes {
+		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(section), media.MaxInitializationBytes)
+	}
+	if isMP4 && len(fragments) == 0 {
+		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
+		defer cancel()
+		r.updateState(func() { own.rank = 0 })
+		r.waitForTurn(ctx, own, time.Now()) // The files of the previous run still need their record.
+		r.removeTicket(own)
+		if err = r.storeSection(ctx, name, bytes.Clone(section)); err == nil {
+			writer.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	}
+	requestID, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
+	complete, err := newFile(name, ingest.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
+	defer cancel()
+	result, err := r.saveFile(ctx, complete, own)
+	if err == nil {
+		result.WriteAcknowledgement(writer)
+	}
+	return err
 }

@@ -1,0 +1,108 @@
+package hlsupload
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	// A request waits for a predecessor for reorderTimeout, or for arrivalTimeout if the predecessor's body is arriving.
+	reorderTimeout = 2 * time.Second
+	arrivalTimeout = 8 * time.Second
+	maxTicketCount = 192
+	// predecessorPollInterval applies to a predecessor at another server.
+	predecessorPollInterval = 100 * time.Millisecond
+	retryDelay              = 250 * time.Millisecond
+)
+
+// ticket makes the later requests of an encoder at this server wait.
+type ticket struct {
+	runName uint64
+	// rank is 0 for an initialization section, and otherwise the index plus 1.
+	rank       uint64
+	isArriving bool
+}
+
+func (t *ticket) isBefore(other *ticket) bool {
+	return t.runName < other.runName || (t.runName == other.runName && t.rank < other.rank)
+}
+
+func (e *encoder) addTicket(added *ticket) (err error) {
+	e.updateState(func() {
+		if len(e.tickets) >= maxTicketCount {
+			err = api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "stream %q has %d waiting files; run ffmpeg with -re", e.stream, maxTicketCount)
+		} else {
+			e.tickets = append(e.tickets, added)
+		}
+	})
+	return err
+}
+
+func (e *encoder) removeTicket(removed *ticket) {
+	e.updateState(func() { e.tickets = slices.DeleteFunc(e.tickets, func(other *ticket) bool { return other == removed }) })
+}
+
+// waitForTurn returns once no ticket precedes own, or at the deadline of ctx. It removes the tickets of bodies that are overdue
+// since startedAt, so that a half-open connection delays only one file.
+func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.Time) {
+	isFirst := func() bool {
+		return !slices.ContainsFunc(e.tickets, func(other *ticket) bool { return other.isBefore(own) })
+	}
+	for _, timeout := range []time.Duration{reorderTimeout, arrivalTimeout} {
+		if e.waitUntil(startedAt.Add(timeout), isFirst) {
+			return
+		}
+		e.updateState(func() {
+			e.tickets = slices.DeleteFunc(e.tickets, func(other *ticket) bool {
+				return other.isArriving && other.isBefore(own) && (other.runName < own.runName || timeout == arrivalTimeout)
+			})
+		})
+	}
+	deadline, _ := ctx.Deadline()
+	e.waitUntil(deadline, isFirst)
+}
+
+// submitInOrder repeats submit, in the turn of own, until its result is final or ctx ends. awaitsPredecessor is true until
+// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time.
+func (e *encoder) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
+	var missedAt time.Time
+	for startedAt := time.Now(); ; {
+		e.waitForTurn(ctx, own, startedAt)
+		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout)
+		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status == http.StatusTooEarly && missedAt.IsZero() {
+			missedAt = time.Now()
+		}
+		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
+			return err
+		}
+	}
+}
+
+// getRetryDelay reports whether the operation that has returned err should be repeated, and when.
+func getRetryDelay(err error) (delay time.Duration, isTransient bool) {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	switch {
+	case err == nil:
+		return 0, false
+	case isProblem && problem.Type == api.ProblemBroadcastInterrupted:
+		return 0, false // The file may be saved, so only the next one starts a new broadcast.
+	case !isProblem, problem.Status == http.StatusServiceUnavailable:
+		return retryDelay, true
+	case problem.Status == http.StatusTooEarly:
+		return predecessorPollInterval, true
+	case problem.Status == http.StatusTooManyRequests, problem.Type == api.ProblemStreamBusy:
+		return max(retryDelay, problem.RetryAfter), true
+	}
+	return 0, false
+}
+
+func hasProblemType(err error, problemType api.ProblemType) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Type == problemType
+}

@@ -1,0 +1,94 @@
+package hlsupload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// optionalRecordTimeout bounds a call to etcd without which a request can continue.
+const optionalRecordTimeout = time.Second
+
+func (r *run) isSubjectOf(record metadata.EncoderRecord) bool {
+	return record.RunName == r.name && bytes.Equal(record.KeyDigest, r.keyDigest[:])
+}
+
+func (r *run) adoptRecord(stored metadata.EncoderRecord) {
+	r.updateState(func() {
+		if stored.Revision >= r.stored.Revision || stored.Revision == 0 {
+			r.stored = stored
+		}
+		if r.isSubjectOf(stored) && stored.Revision >= r.record.Revision {
+			r.record = stored
+		}
+	})
+}
+
+func (r *run) getRecord() (record metadata.EncoderRecord) {
+	r.readState(func() { record = r.record })
+	return record
+}
+
+// refreshRecord keeps the cached record if etcd does not answer.
+func (r *run) refreshRecord(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+	defer cancel()
+	if stored, err := r.service.options.Metadata.GetEncoder(ctx, r.stream); err == nil {
+		r.adoptRecord(stored)
+	}
+}
+
+// updateRecord stores the run's record with change applied, unless a later run has the stream. It may call change repeatedly.
+func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRecord) error) error {
+	for {
+		var stored, next metadata.EncoderRecord
+		r.readState(func() { stored, next = r.stored, r.record })
+		if stored.RunName > r.name && bytes.Equal(stored.KeyDigest, r.keyDigest[:]) {
+			return api.NewSupersededRunProblem(r.name, stored.RunName)
+		} else if r.isSubjectOf(stored) {
+			r.adoptRecord(stored)
+			next = stored
+		}
+		next.Revision, next.Sections = stored.Revision, maps.Clone(next.Sections)
+		if err := change(&next); err != nil || (reflect.DeepEqual(next, stored) && !stored.NeedsRenewal()) {
+			return err
+		}
+		// A revoked key must not displace the record of its successor.
+		if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
+			return err
+		}
+		if err := r.recordWrites.WaitN(ctx, max(countSectionBytes(next), minRecordBytes)); err != nil {
+			return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
+		}
+		current, err := r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+		if err != nil {
+			return err
+		}
+		r.adoptRecord(current)
+	}
+}
+
+// refuseRun stores a cause for which all later files of the run are refused, and returns that refusal.
+func (r *run) refuseRun(ctx context.Context, cause string) error {
+	if r.getRecord().Refusal == "" {
+		// If the write fails, this server still refuses the run.
+		_ = r.updateRecord(ctx, func(record *metadata.EncoderRecord) error { record.Refusal = cause; return nil })
+		r.updateState(func() { r.record.Refusal = cause })
+	}
+	return r.newRefusal(cause)
+}
+
+func (r *run) newRefusal(cause string) error {
+	return api.NewInvalidRequest("run %d is refused: %s", r.name, cause)
+}
+
+func describeReuse(fileName string) string {
+	return fmt.Sprintf("file %.60q has arrived with two contents, so two processes have this run name; restart ffmpeg with a higher run name in its URL", fileName)
+}

@@ -1,0 +1,150 @@
+package hlsupload
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// These limits apply until the first file has selected the run's variant.
+const (
+	maxSectionCount = 16
+	maxSectionBytes = 2 * media.MaxInitializationBytes
+)
+
+var errSectionMissing = errors.New("the initialization section has not arrived")
+
+func newVariantProblem(fileName string) error {
+	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected one playlist whose file names differ only in their final number; remove -var_stream_map and -strftime", fileName)
+}
+
+func countSectionBytes(record metadata.EncoderRecord) (byteCount int) {
+	for _, section := range record.Sections {
+		byteCount += len(section)
+	}
+	return byteCount
+}
+
+// storeSection adds the initialization section with fileName to the run's record. It retries until ctx ends, also across a restore of etcd.
+func (r *run) storeSection(ctx context.Context, fileName string, section []byte) error {
+	for {
+		if record := r.getRecord(); record.Refusal != "" {
+			return r.newRefusal(record.Refusal)
+		} else if bytes.Equal(record.GetSection(fileName), section) { // -hls_fmp4_init_resend repeats the section with each file.
+			return nil
+		}
+		attempt, cancel := context.WithTimeout(ctx, arrivalTimeout)
+		err := r.updateRecord(attempt, func(record *metadata.EncoderRecord) error { return addSection(record, fileName, section) })
+		cancel()
+		if delay, isTransient := getRetryDelay(err); err != nil && (!isTransient || !timing.SleepFor(ctx, delay)) {
+			return err
+		}
+		if latest := r.service.getLatestService(); latest != r.service {
+			r = latest.useEncoder(r.stream, r.key).openRun(r.name)
+		}
+	}
+}
+
+func addSection(record *metadata.EncoderRecord, fileName string, section []byte) error {
+	switch known := record.GetSection(fileName); {
+	case bytes.Equal(known, section):
+	case known != nil:
+		record.Refusal = describeReuse(fileName)
+	case record.Variant.FilePattern != "" || len(record.Sections) >= maxSectionCount || countSectionBytes(*record)+len(section) > maxSectionBytes:
+		return newVariantProblem(fileName)
+	case record.Sections == nil:
+		record.Sections = map[string][]byte{fileName: section}
+	default:
+		record.Sections[fileName] = section
+	}
+	return nil
+}
+
+// admitFile checks that f belongs to the variant of the run, which the run's first file selects. It returns the section that f lacks, if any.
+func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error) {
+	record := r.getRecord()
+	// A run that continues at this server needs no read. Before the first file, the swap is the read.
+	if f.predecessor == nil && (!f.isFirst || f.hasMissedSection) {
+		r.refreshRecord(ctx)
+		record = r.getRecord()
+	}
+	if record.Variant.FilePattern == "" && !f.isFirst {
+		r.recoverVariant(ctx, f)
+		record = r.getRecord()
+	}
+	if record.Variant.FilePattern == "" && record.Refusal == "" {
+		err := r.updateRecord(ctx, func(record *metadata.EncoderRecord) error { return selectVariant(record, f) })
+		if f.hasMissedSection = errors.Is(err, errSectionMissing); err != nil {
+			return nil, err
+		}
+		record = r.getRecord()
+	} else if record.NeedsRenewal() {
+		renewal, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+		defer cancel()
+		_ = r.updateRecord(renewal, func(*metadata.EncoderRecord) error { return nil }) // The next file tries again.
+	}
+	switch variant := record.Variant; {
+	case record.Refusal != "":
+		return nil, r.newRefusal(record.Refusal)
+	case f.pattern != variant.FilePattern, f.listing.playlist != "" && variant.Playlist != "" && f.listing.playlist != variant.Playlist:
+		return nil, newVariantProblem(f.name)
+	case f.index < record.MinIndex:
+		return nil, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d of run %d is late, expected at least file %d", f.index, r.name, record.MinIndex)
+	case !f.needsSection():
+		return nil, nil
+	case record.GetSection(variant.Section) == nil:
+		return nil, errSectionMissing
+	}
+	return record.GetSection(record.Variant.Section), nil
+}
+
+func selectVariant(record *metadata.EncoderRecord, f *file) error {
+	if record.Variant.FilePattern != "" {
+		return nil
+	}
+	variant, sections := metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, map[string][]byte(nil)
+	if f.needsSection() {
+		if f.listing.section == "" && len(record.Sections) > 1 {
+			return newVariantProblem(f.name)
+		}
+		variant.Section = cmp.Or(slices.AppendSeq([]string{f.listing.section}, maps.Keys(record.Sections))...)
+		if sections = map[string][]byte{variant.Section: record.GetSection(variant.Section)}; sections[variant.Section] == nil {
+			return errSectionMissing
+		}
+	}
+	record.Variant, record.Sections = variant, sections
+	return nil
+}
+
+// recoverVariant takes the variant and the section from the newest segment, if that is of the run and the variant of f. So
+// a run continues at another server while etcd is down, or has lost the record.
+func (r *run) recoverVariant(ctx context.Context, f *file) {
+	uploads, _ := r.service.options.Ingest.ListUploads(ctx, r.stream) // Without a listing, the file needs etcd.
+	if len(uploads) == 0 || !strings.HasPrefix(uploads[len(uploads)-1].BroadcastID, r.getRunID(f.pattern).GetBroadcastPrefix()) {
+		return
+	}
+	var sections map[string][]byte
+	if f.needsSection() {
+		newest, err := r.service.options.Ingest.ReadSegment(ctx, r.stream, uploads[len(uploads)-1].Number)
+		if err != nil {
+			return
+		}
+		section, _, _ := media.SplitMP4(newest.Body)
+		sections = map[string][]byte{"": bytes.Clone(section)}
+	}
+	r.updateState(func() {
+		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists {
+			r.record.Variant, r.record.Sections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, sections
+		}
+	})
+}

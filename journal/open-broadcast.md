@@ -1,0 +1,17 @@
+# Opening a broadcast, and a bitrate that rises
+
+An RTMP or SRT connection must learn of a wrong key at connect, and replace a half-open predecessor within 3 s. An upload protects its broadcast for two segment durations,
+which is 16.6 s at OBS's default keyframe interval.
+
+| Option | Result |
+|---|---|
+| The newest connection wins | Two encoders that reconnect by themselves alternate |
+| A request that stays open as the sign of activity | It is itself half open after a crash of the ingress's host |
+| **The open request, repeated every 0.5 s while media arrives** | Chosen. It also returns a revoked key and a replacement. It costs 100 requests a second for each server at 50 streams, and no call to etcd |
+
+The owner accepts a successor 2 s after the last heartbeat or upload. The backup sees no heartbeats, so the idle time of a takeover still uses segment durations. With the 2 s there,
+a failover late in a segment of 8.3 s would let a competitor in. A reconnection directly after a failover therefore waits up to 8 s.
+
+The open request declares no bitrate and keeps the stream's previous one: the default, the maximum, would admit every waiting viewer again at each reconnection.
+A change of the bitrate is a new epoch of the same broadcast, because locations travel by epoch. Slots already followed a location's bitrate: a slot that reserves too little is admitted again,
+and only that stream's viewers can be refused. An upload waits at most 1 s for the change, so an etcd outage stops no broadcast that stays within its previous rate.
