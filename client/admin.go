@@ -63,17 +63,27 @@ func (a *Admin) GetStream(ctx context.Context, stream string) (StreamStatus, err
 }
 
 // ListStreams returns every live stream, ascending by name. It sends one request for each 1,000.
+// If the directory node cannot reach etcd, the result has the last known streams, each with Unconfirmed set.
+// An empty list cannot carry that mark, so it is then an error.
 func (a *Admin) ListStreams(ctx context.Context) ([]StreamSummary, error) {
-	streams := []StreamSummary{}
+	streams, isUnconfirmed := []StreamSummary{}, false
 	for after := ""; ; {
 		var page api.StreamPage
 		if err := a.callEndpoint(ctx, http.MethodGet, "/v1/admin/streams?"+url.Values{api.QueryAfter: {after}}.Encode(), &page); err != nil {
 			return nil, err
 		}
+		isUnconfirmed = isUnconfirmed || page.Unconfirmed
 		if streams, after = append(streams, page.Streams...), page.Next; after == "" {
-			return streams, nil
+			break
 		}
 	}
+	if isUnconfirmed && len(streams) == 0 {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the directory node knows no live stream, and cannot reach etcd to confirm that")
+	}
+	for index := range streams {
+		streams[index].Unconfirmed = isUnconfirmed
+	}
+	return streams, nil
 }
 
 // GetStreamHealth describes stream, which need not be live.

@@ -91,6 +91,9 @@ func printWarnings(output io.Writer, status client.ClusterStatus) {
 			addWarnings(node.ID, node.Warnings)
 		}
 	}
+	if status.Unconfirmed {
+		addWarnings("this status", []string{unconfirmedWarning})
+	}
 	incompleteStreams := make(map[string]bool)
 	for _, stream := range status.TopStreams {
 		incompleteStreams[stream.Stream] = stream.Incomplete

@@ -15,7 +15,10 @@ import (
 // healthColumns are the headings of formatHealth.
 const healthColumns = "STATE\tMBIT/S\tDECLARED\tLAST SAVE\tDROPPED\tREJECTED\tLAST REJECTION"
 
-const incompleteFiguresWarning = "some nodes have not answered, so the figures are incomplete"
+const (
+	incompleteFiguresWarning = "some nodes have not answered, so the figures are incomplete"
+	unconfirmedWarning       = "etcd has not confirmed which streams are live, so this is the last known state"
+)
 
 // StreamsCommand lists streams.
 type StreamsCommand struct {
@@ -41,6 +44,9 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 	}
 	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Incomplete }) {
 		fmt.Fprintf(os.Stderr, "Warning: %s. bitlark status names them.\n", incompleteFiguresWarning)
+	}
+	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Unconfirmed }) {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", unconfirmedWarning)
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(streams)

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -127,6 +128,12 @@ func (s *Service) findMember(request *http.Request) (cluster.Member, error) {
 
 func (s *Service) findServer(request *http.Request) (cluster.Member, error) {
 	member, err := s.findMember(request)
+	if err != nil { // A node that is cut off from etcd does not know the servers that have registered since.
+		if watchErr := s.startRecordWait(request.Context())(); watchErr != nil {
+			return member, fmt.Errorf("cannot tell whether the cluster has a node %.80q: %w", request.PathValue("id"), watchErr)
+		}
+		member, err = s.findMember(request)
+	}
 	if err == nil && member.Role != cluster.RoleServer {
 		err = api.NewInvalidRequest("node %q is a directory node, which has nothing to hand over; stop it with SIGTERM", member.ID)
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,12 +15,6 @@ import (
 const (
 	// cacheLifetime bounds the polling of the nodes, however many dashboards are open.
 	cacheLifetime = 500 * time.Millisecond
-	// nodeTimeout bounds the poll of a node of the same region.
-	nodeTimeout = 700 * time.Millisecond
-	// regionTimeout adds three round trips to a distant region, for a new connection.
-	regionTimeout = nodeTimeout + 800*time.Millisecond
-	// maxRegionAttempts is the number of a region's directory nodes that are asked in turn.
-	maxRegionAttempts = 2
 
 	regionStreamLimit  = 100
 	clusterStreamLimit = 20
@@ -77,7 +72,7 @@ func mapConcurrently[Input, Output any](inputs []Input, convert func(Input) Outp
 }
 
 func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
-	roster := s.options.Metadata.GetRoster()
+	roster, waitForRecords := s.options.Metadata.GetRoster(), s.startRecordWait(ctx)
 	reports := mapConcurrently(roster.ListRegions(), func(region string) regionReport { return s.collectRegion(ctx, roster, region) })
 	status := api.ClusterStatus{Time: time.Now()}
 	audiences := make(api.AudienceTotals)
@@ -88,7 +83,9 @@ func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
 		}
 	}
 	status.TopStreams = audiences.ListLargest(clusterStreamLimit)
-	s.addStreamHealth(ctx, &status)
+	report := s.collectStatusStreams(ctx, status)
+	status.Unconfirmed = waitForRecords() != nil
+	s.addStreamHealth(report, &status)
 	return status
 }
 
@@ -98,27 +95,21 @@ func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, reg
 	if region == s.options.Self.Region {
 		return s.regionReport.getValue(ctx, cacheLifetime, s.collectOwnRegion)
 	}
-	if report, isAnswered := callRegion[regionReport](ctx, s.options.Transport, roster, region, pathRegion); isAnswered {
-		return report
-	}
-	return regionReport{Status: s.pollMembers(ctx, region, regionTimeout)}
+	return readRegion(ctx, s.options.Transport, roster, region, pathRegion, func(ctx context.Context) regionReport {
+		return regionReport{Status: s.pollMembers(ctx, region, regionTimeout)}
+	})
 }
 
-// callRegion reads path from one directory node of region after another.
-func callRegion[Result any](ctx context.Context, transport http.RoundTripper, roster *cluster.Roster, region, path string) (result Result, isAnswered bool) {
-	directories := cluster.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region))
-	for _, member := range directories[:min(len(directories), maxRegionAttempts)] {
-		if !member.Live {
-			break
-		}
-		attemptCtx, cancel := context.WithTimeout(ctx, regionTimeout)
-		answer, err := callNode[Result](attemptCtx, transport, http.MethodGet, member.ID, path)
-		cancel()
-		if err == nil {
-			return answer, true
+// listSilentRegions returns the names of the regions in which no node has answered.
+func listSilentRegions(regions []api.RegionStatus) (names []string) {
+	hasAnswered := func(state api.NodeState) bool { return state != api.NodeSilent && state != api.NodeDown }
+	for _, region := range regions {
+		if !slices.ContainsFunc(region.Servers, func(node api.ServerStatus) bool { return hasAnswered(node.State) }) &&
+			!slices.ContainsFunc(region.Directories, func(node api.DirectoryStatus) bool { return hasAnswered(node.State) }) {
+			names = append(names, region.Name)
 		}
 	}
-	return result, false
+	return names
 }
 
 func (s *Service) collectOwnRegion(ctx context.Context) regionReport {

@@ -47,19 +47,23 @@ func parseSelection(request *http.Request) health.Selection {
 	return health.Selection{IncludesAll: query.Has(queryAll), IncludesTroubled: query.Has(queryTroubled), Names: query[queryName]}
 }
 
-// collectStreams asks one directory node of each region, which asks the nodes there.
-func (s *Service) collectStreams(ctx context.Context, selection health.Selection) streamReport {
+// collectStreams asks one directory node of each region, which asks the nodes there. It reports silentRegions
+// as unreachable without a call.
+func (s *Service) collectStreams(ctx context.Context, selection health.Selection, silentRegions ...string) streamReport {
 	roster := s.options.Metadata.GetRoster()
 	total := streamReport{Uploads: make(health.Reports), ViewerCounts: make(map[string]int), roster: roster}
 	for _, report := range mapConcurrently(roster.ListRegions(), func(region string) streamReport {
 		if region == s.options.Self.Region {
 			return s.collectOwnStreams(ctx, selection)
 		}
-		if report, isAnswered := callRegion[streamReport](ctx, s.options.Transport, roster, region, pathStreams+formatSelection(selection)); isAnswered {
-			return report
+		unreachable := streamReport{UnreachableRegions: []string{region}, IsIncomplete: true}
+		if slices.Contains(silentRegions, region) {
+			return unreachable
 		}
-		uploads, _ := s.pollUploads(ctx, region, selection, regionTimeout)
-		return streamReport{Uploads: uploads, UnreachableRegions: []string{region}, IsIncomplete: true}
+		return readRegion(ctx, s.options.Transport, roster, region, pathStreams+formatSelection(selection), func(ctx context.Context) streamReport {
+			unreachable.Uploads, _ = s.pollUploads(ctx, region, selection, regionTimeout)
+			return unreachable
+		})
 	}) {
 		total.Uploads.MergeReports(report.Uploads)
 		total.IsIncomplete = total.IsIncomplete || report.IsIncomplete

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -22,11 +24,16 @@ const (
 	recordWaitTimeout = 4 * timeouts.PathAllowance
 )
 
-// waitForRecords lets this node's watch of the records catch up. After a partition it resumes later than other requests.
-func (s *Service) waitForRecords(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
-	defer cancel()
-	return s.options.Metadata.WaitForStreamWatch(ctx)
+// startRecordWait lets this node's watch of the records catch up while the caller polls the nodes. After a partition the
+// watch resumes later than other requests. If waitForRecords returns an error, the records are only the last known ones.
+func (s *Service) startRecordWait(ctx context.Context) (waitForRecords func() error) {
+	var group errgroup.Group
+	group.Go(func() error {
+		ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
+		defer cancel()
+		return s.options.Metadata.WaitForStreamWatch(ctx)
+	})
+	return group.Wait
 }
 
 // listStreams takes the names from this node's watch of the records, so it lists the streams of an
@@ -44,21 +51,24 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		}
 		maxAge = listingLifetime
 	}
-	_ = s.waitForRecords(request.Context()) // Without etcd, the page has the last known streams.
-	if err := s.options.Metadata.CheckStreamsComplete(); err != nil {
-		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
-	}
+	waitForRecords := s.startRecordWait(request.Context())
 	report := s.allStreams.getValue(request.Context(), maxAge, func(ctx context.Context) streamReport {
 		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
 	})
+	isUnconfirmed := waitForRecords() != nil
+	if err := s.options.Metadata.CheckStreamsComplete(); err != nil {
+		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
+	}
 	names := slices.DeleteFunc(s.options.Directory.ListLiveStreams(), func(name string) bool { return name <= after })
 	slices.Sort(names)
-	page := api.StreamPage{Streams: []api.StreamSummary{}, UnreachableRegions: report.UnreachableRegions}
+	page := api.StreamPage{Streams: []api.StreamSummary{}, UnreachableRegions: report.UnreachableRegions, Unconfirmed: isUnconfirmed}
 	if len(names) > limit {
 		names, page.Next = names[:limit], names[limit-1]
 	}
 	for _, name := range names {
-		page.Streams = append(page.Streams, s.summarizeStream(report, name))
+		summary := s.summarizeStream(report, name)
+		summary.Unconfirmed = isUnconfirmed
+		page.Streams = append(page.Streams, summary)
 	}
 	return page, nil
 }
@@ -68,11 +78,15 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 	if err != nil {
 		return api.StreamSummary{}, err
 	}
-	watchErr := s.waitForRecords(request.Context())
-	if err := cmp.Or(s.options.Metadata.CheckStreamsComplete(), watchErr); err != nil && !s.options.Directory.GetLocation(stream).Live {
+	waitForRecords := s.startRecordWait(request.Context())
+	report := s.collectStreams(request.Context(), health.Selection{Names: []string{stream}})
+	watchErr := waitForRecords()
+	summary := s.summarizeStream(report, stream)
+	if err := cmp.Or(s.options.Metadata.CheckStreamsComplete(), watchErr); err != nil && !summary.Live {
 		return api.StreamSummary{}, fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
 	}
-	return s.summarizeStream(s.collectStreams(request.Context(), health.Selection{Names: []string{stream}}), stream), nil
+	summary.Unconfirmed = watchErr != nil
+	return summary, nil
 }
 
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
@@ -83,15 +97,20 @@ func (s *Service) summarizeStream(report streamReport, stream string) api.Stream
 	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
 }
 
-// addStreamHealth completes status, which has its top streams. A silent region delays it by regionTimeout at most.
-func (s *Service) addStreamHealth(ctx context.Context, status *api.ClusterStatus) {
+// collectStatusStreams reports on the top streams of status and on the troubled streams, within regionTimeout. It does not
+// wait a second time for a region that is silent in status.
+func (s *Service) collectStatusStreams(ctx context.Context, status api.ClusterStatus) streamReport {
 	ctx, cancel := context.WithTimeout(ctx, regionTimeout)
 	defer cancel()
 	selection := health.Selection{IncludesTroubled: true}
 	for _, top := range status.TopStreams {
 		selection.Names = append(selection.Names, top.Stream)
 	}
-	report := s.collectStreams(ctx, selection)
+	return s.collectStreams(ctx, selection, listSilentRegions(status.Regions)...)
+}
+
+// addStreamHealth completes status, which has its top streams.
+func (s *Service) addStreamHealth(report streamReport, status *api.ClusterStatus) {
 	for index, top := range status.TopStreams {
 		summary := s.summarizeStream(report, top.Stream)
 		status.TopStreams[index].Live, status.TopStreams[index].StreamHealth = summary.Live, summary.StreamHealth

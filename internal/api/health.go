@@ -21,12 +21,16 @@ type StreamPage struct {
 	Next string `json:"next,omitempty"`
 	// UnreachableRegions are missing from the counts.
 	UnreachableRegions []string `json:"unreachable_regions,omitempty"`
+	// Unconfirmed is true if etcd has not answered, so Streams may lack live streams and include ended ones.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // StreamSummary is the body of RouteStreamHealth.
 type StreamSummary struct {
 	StreamCondition
 	ViewerCount int `json:"viewer_count"`
+	// Unconfirmed is true if etcd has not confirmed Live, or the list that has this element.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // StreamCondition is the state of the broadcast of a stream.

@@ -45,6 +45,8 @@ type ClusterStatus struct {
 	LiveStreamCount int              `json:"live_stream_count"`
 	// TroubledStreams have dropped or rejected uploads, or are live and late with their next save.
 	TroubledStreams []StreamCondition `json:"troubled_streams"`
+	// Unconfirmed is true if etcd has not confirmed which streams are live. The members may then be outdated too.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // RegionStatus describes the members of one region, ascending by ID.

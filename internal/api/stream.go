@@ -22,6 +22,8 @@ type StreamStatus struct {
 	Replicas []ReplicaStatus `json:"replicas"`
 	// UnreachableRegions are missing from Replicas.
 	UnreachableRegions []string `json:"unreachable_regions,omitempty"`
+	// Unconfirmed is true if etcd has not confirmed Epoch, Owner, Backup and Live, which are then the last known values.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // ReplicaStatus is one stream on one server.

@@ -63,6 +63,7 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	calls.Wait()
 
 	status := api.StreamStatus{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup), Live: location.Live, Replicas: []api.ReplicaStatus{}}
+	status.Unconfirmed = err != nil
 	for index, response := range responses {
 		if response == nil {
 			status.UnreachableRegions = append(status.UnreachableRegions, regions[index])

@@ -278,6 +278,12 @@ func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
 		if status := getStatus(); len(status.Replicas) != 1 || !slices.Equal(status.UnreachableRegions, []string{"west"}) {
 			t.Errorf("status = %+v, expected one replica and west unreachable", status)
 		}
+		for _, delay := range []time.Duration{0, time.Minute} {
+			f.metadata.barrierDelay.Store(int64(delay))
+			if actual, expected := getStatus().Unconfirmed, delay > 0; actual != expected {
+				t.Errorf("Unconfirmed with an etcd delay of %v = %t, expected %t", delay, actual, expected)
+			}
+		}
 	})
 }
 

@@ -9,7 +9,7 @@
  * @typedef {{stream: string, viewer_count: number, replica_count: number, live?: boolean}} StreamAudience
  * @typedef {{name: string, dropped_upload_count: number, rejected_upload_count: number}} StreamCondition
  * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[], live_stream_count: number,
- *   troubled_streams: StreamCondition[] | null}} ClusterStatus
+ *   troubled_streams: StreamCondition[] | null, unconfirmed?: boolean}} ClusterStatus
  * @typedef {{owner: string, backup: string, replicas: {server: string, viewer_count: number}[]}} StreamStatus
  * @typedef {{time: number, viewerCount: number, load: number, lookupRate: number, spillRate: number, refusalRate: number,
  *   lagSeconds: number, failoverCount: number, streams: Map<string, StreamAudience>}} Sample

@@ -29,6 +29,9 @@ export function listWarnings(status) {
       node.warnings?.forEach((warning) => addWarning(node.id, warning));
     }
   }
+  if (status.unconfirmed) {
+    addWarning("etcd", "has not confirmed which streams are live, so this is the last known state");
+  }
   for (const stream of status.troubled_streams ?? []) {
     addWarning(stream.name, stream.dropped_upload_count + stream.rejected_upload_count > 0 ? "uploads were dropped or rejected" : "the next segment is late");
   }
