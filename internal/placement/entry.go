@@ -78,14 +78,19 @@ func (p *regionPolicy) ListEntryServers(wallTime time.Time, region string) []Ent
 		return selectEntryServers(servers, (*serverState).isConnected)
 	}
 	if offer := p.ensureRegion(region).getOffer(now); offer != nil {
-		return selectEntryServers(offer.servers, isHealthy)
+		return selectEntryServers(offer.entryServers, isHealthy)
 	}
 	return nil
 }
 
+// acceptsConnections reports whether a viewer that connects to the server gets an answer, which may be a redirect.
+func (s *serverState) acceptsConnections() bool {
+	return s.load.AcceptsConnections || s.displacedFreeBps.Load() > 0
+}
+
 func selectEntryServers(servers []*serverState, isEligible func(*serverState) bool) (entries []EntryServer) {
 	for _, server := range servers {
-		if isEligible(server) && (server.load.AcceptsConnections || server.displacedFreeBps.Load() > 0) {
+		if isEligible(server) && server.acceptsConnections() {
 			entries = append(entries, NewEntryServer(server.id, server.newViewerFreeBps.Load(), server.capacityBps.Load()))
 		}
 	}

@@ -101,6 +101,21 @@ func TestViewerOfASmallStreamIsServedAtItsEntryAndThenMoved(t *testing.T) {
 	}
 }
 
+func TestSurplusReplicasOfSparseJoinsComeFromMoveCreditsAndArePacked(t *testing.T) {
+	for moveCopyShare, expectedCount := range map[float64]int{0: 1, DefaultSettings().MoveCopyShare: 6} {
+		settings := DefaultSettings()
+		settings.MoveCopyShare = moveCopyShare
+		f := newFixture(t, 6, settings)
+		for index := range 8 {
+			f.joinViewer(RouteRequest{EntryServer: f.servers[index%len(f.servers)].id, CanMove: true})
+			f.advanceTime(800 * time.Millisecond)
+		}
+		f.checkReplicaCount(expectedCount, expectedCount)
+		f.advanceTime(2 * settings.ShrinkDelay)
+		f.checkReplicaCount(1, 1)
+	}
+}
+
 func TestSlowlyGrowingAudienceLosesNoReplica(t *testing.T) {
 	f := newFixture(t, 60, DefaultSettings())
 	f.joinViewers(1, 1)

@@ -56,7 +56,8 @@ type RegionSummary struct {
 	Directory        cluster.NodeID
 	NewViewerFreeBps int64
 	DisplacedFreeBps int64
-	// Servers is a sample of the servers with free capacity, as targets for spilled viewers.
+	// Servers is a sample of the servers with free capacity, as targets for spilled viewers. Full servers
+	// follow with an empty budget, for entry lists.
 	Servers []cluster.NodeID
 	// ServerBudgets has one entry for each entry of Servers.
 	ServerBudgets []ServerBudget

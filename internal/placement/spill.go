@@ -37,7 +37,8 @@ type regionOffer struct {
 	directory        cluster.NodeID
 	expiresAt        instant
 	newViewerFreeBps int64
-	servers          []*serverState
+	// servers have free capacity. entryServers also has the full ones, which still redirect viewers.
+	servers, entryServers []*serverState
 }
 
 // getOffer returns nil if the region has sent no summary within SummaryTimeout.
@@ -54,9 +55,14 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 		return summary
 	}
 	now, servers := p.convertTime(wallTime), p.topology.Load().servers
+	var fullServers []cluster.NodeID
 	for _, index := range random.Perm(len(servers)) {
 		server := servers[index]
-		if !server.isAvailable(now) || server.displacedFreeBps.Load() <= 0 {
+		if !server.isAvailable(now) || !server.acceptsConnections() {
+			continue
+		}
+		if server.displacedFreeBps.Load() <= 0 {
+			fullServers = append(fullServers, server.id)
 			continue
 		}
 		reserveBps := int64(localReserveShare * float64(server.capacityBps.Load()))
@@ -71,6 +77,9 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 			summary.ServerBudgets = append(summary.ServerBudgets, offered)
 		}
 	}
+	for _, id := range fullServers[:min(len(fullServers), maxSummaryServers-len(summary.Servers))] {
+		summary.Servers, summary.ServerBudgets = append(summary.Servers, id), append(summary.ServerBudgets, ServerBudget{})
+	}
 	return summary
 }
 
@@ -81,12 +90,16 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 		directory:        summary.Directory,
 		expiresAt:        p.convertTime(wallTime) + SummaryTimeout,
 		newViewerFreeBps: summary.NewViewerFreeBps,
-		servers:          make([]*serverState, len(summary.ServerBudgets)),
+		servers:          make([]*serverState, 0, len(summary.ServerBudgets)),
+		entryServers:     make([]*serverState, len(summary.ServerBudgets)),
 	}
-	servers := make([]serverState, len(offer.servers))
+	servers := make([]serverState, len(summary.ServerBudgets))
 	for index, offered := range summary.ServerBudgets {
 		server := &servers[index]
-		offer.servers[index] = server
+		offer.entryServers[index], server.load.AcceptsConnections = server, true
+		if offered.DisplacedFreeBps > 0 {
+			offer.servers = append(offer.servers, server)
+		}
 		server.id = summary.Servers[index]
 		server.hash = xxh3.HashString(string(server.id))
 		member, _ := roster.GetMember(server.id)

@@ -15,7 +15,7 @@ func TestFullServersStayInTheEntryList(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * time.Second)
-		f.checkEntryList("", "east-server-0=10 east-server-1=1010")
+		f.checkEntryList("", "east-server-0=10 east-server-1=1010 west-server-0=10 west-server-1=10")
 	})
 }
 
