@@ -16,8 +16,8 @@ import (
 )
 
 type fakeRecipient struct {
-	holdsStream bool
-	isInformed  atomic.Bool
+	isSealed   bool
+	isInformed atomic.Bool
 }
 
 func (r *fakeRecipient) ApplyRevocation(metadata.Revocation) error {
@@ -25,7 +25,9 @@ func (r *fakeRecipient) ApplyRevocation(metadata.Revocation) error {
 	return nil
 }
 func (r *fakeRecipient) SaveRevocation(context.Context, metadata.Revocation) error { return nil }
-func (r *fakeRecipient) HoldsStream(string) bool                                   { return r.holdsStream }
+func (r *fakeRecipient) ReportEpoch(metadata.Revocation) (isSealed, hasVoted bool) {
+	return r.isSealed, false
+}
 
 // partitionedLinks are the links of the node from. cutLinks has elements such as "directory-owner".
 type partitionedLinks struct {
@@ -35,7 +37,7 @@ type partitionedLinks struct {
 }
 
 func (l partitionedLinks) RoundTrip(request *http.Request) (*http.Response, error) {
-	if slices.Contains(l.cutLinks, l.from+"-"+request.URL.Host) {
+	if l.handlers[request.URL.Host] == nil || slices.Contains(l.cutLinks, l.from+"-"+request.URL.Host) {
 		return nil, errors.New("the link is cut")
 	}
 	recorder := httptest.NewRecorder()
@@ -48,33 +50,35 @@ func TestRevocationNeedsTheOwnerUnlessThePairCannotSave(t *testing.T) {
 	etcd := metadatatest.StartEtcd(t, 1)
 	owner, backup := cluster.Member{ID: "owner", BootID: 1}, cluster.Member{ID: "backup", BootID: 2}
 	etcd.StartClient(t, owner)
+	etcd.StartClient(t, cluster.Member{ID: "former"})
+	etcd.StartClient(t, cluster.Member{ID: "silent"})
 	client := etcd.StartClient(t, backup)
 	isolated := []string{"directory-owner", "backup-owner"}
 	for stream, test := range map[string]struct {
 		cutLinks                                 []string
-		hasBackupLeft, hasOwnerRestarted         bool
+		hasBackupSealed, hasOwnerRestarted       bool
 		isRotationConfirmed, isTakedownConfirmed bool
 	}{
 		"through-backup":  {cutLinks: isolated[:1], isRotationConfirmed: true, isTakedownConfirmed: true},
 		"isolated-owner":  {cutLinks: isolated},
-		"backup-has-left": {cutLinks: isolated, hasBackupLeft: true, isTakedownConfirmed: true},
-		"restarted-owner": {cutLinks: isolated, hasOwnerRestarted: true, isRotationConfirmed: true, isTakedownConfirmed: true},
+		"sealed-backup":   {cutLinks: isolated, hasBackupSealed: true, isRotationConfirmed: true, isTakedownConfirmed: true},
+		"duplicate-owner": {cutLinks: isolated, hasOwnerRestarted: true},
 	} {
 		t.Run(stream, func(t *testing.T) {
 			t.Parallel()
 			record := metadata.StreamRecord{Stream: stream, Live: true, Owner: metadata.Holder{ID: owner.ID, BootID: 1}, Backup: metadata.Holder{ID: backup.ID, BootID: 2}}
-			record.FormerHolders = []cluster.NodeID{"former"}
+			record.FormerLeaseGroups = []metadata.LeaseGroup{{Members: []metadata.Holder{{ID: "former"}, {ID: "silent"}}}}
 			if test.hasOwnerRestarted {
 				record.Owner.BootID = 99
 			}
 			if _, _, err := client.SwapStream(t.Context(), record); err != nil {
 				t.Fatal(err)
 			}
-			handlers, ownerRecipient := make(map[string]http.Handler), &fakeRecipient{holdsStream: true}
+			handlers, ownerRecipient := make(map[string]http.Handler), new(fakeRecipient)
 			handlers["owner"] = NewRevocationHandler(http.NotFoundHandler(), owner, ownerRecipient, partitionedLinks{"owner", test.cutLinks, handlers})
-			handlers["backup"] = NewRevocationHandler(http.NotFoundHandler(), backup, &fakeRecipient{holdsStream: !test.hasBackupLeft}, partitionedLinks{"backup", test.cutLinks, handlers})
+			handlers["backup"] = NewRevocationHandler(http.NotFoundHandler(), backup, &fakeRecipient{isSealed: test.hasBackupSealed}, partitionedLinks{"backup", test.cutLinks, handlers})
 			formerRecipient := new(fakeRecipient)
-			handlers["former"] = NewRevocationHandler(http.NotFoundHandler(), cluster.Member{ID: "former"}, formerRecipient, nil)
+			handlers["former"] = NewRevocationHandler(http.NotFoundHandler(), cluster.Member{ID: "former"}, formerRecipient, partitionedLinks{})
 			revoker := Revoker{Client: client, Transport: partitionedLinks{"directory", test.cutLinks, handlers}}
 			checkCall := func(name string, expected bool, call func(context.Context) error) {
 				ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)

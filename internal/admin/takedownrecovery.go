@@ -3,15 +3,20 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // TakedownRecovery stops playback at a server that starts after a loss of etcd's data, until it has merged the takedowns
@@ -21,7 +26,6 @@ type TakedownRecovery struct {
 	// ListServers is metadata.Client.ListRecoveryServers.
 	ListServers func(context.Context) ([]cluster.Member, error)
 	Table       TakedownTable
-	Signer      *token.Signer
 	// Transport reaches the listener of Protocol on other servers.
 	Transport http.RoundTripper
 	// IsComplete belongs to the process, and outlasts the restart of its services after a restore.
@@ -63,29 +67,64 @@ func (r TakedownRecovery) pollServers(ctx context.Context, servers []cluster.Mem
 	return !slices.ContainsFunc(servers, isPending)
 }
 
-// NewGuard returns a handler that answers 503 to each playback request until the recovery is complete. A request that
-// has waited for that goes to recheck instead of next, because its stream may have turned out to be private.
-func (r TakedownRecovery) NewGuard(next, recheck http.Handler) http.Handler {
+const (
+	pathTakedowns = "/takedowns"
+	// queryKnownDigest is repeated for each set of takedowns that the caller has already merged.
+	queryKnownDigest = "known"
+)
+
+// TakedownTable has the takedowns that a server has applied, by stream.
+type TakedownTable interface {
+	// GetTakedowns returns a map that is never modified.
+	GetTakedowns() map[string]metadata.Takedown
+	ApplyTakedowns(added map[string]metadata.Takedown)
+}
+
+// takedownList is the answer to a poll.
+type takedownList struct {
+	Digest string `json:"digest"`
+	// Takedowns is nil if the caller knows Digest.
+	Takedowns map[string]metadata.Takedown `json:"takedowns,omitempty"`
+}
+
+// pollTakedowns merges the takedowns of server id into table, unless their digest is mergedDigest. It returns their digest.
+// deliveryTimeout limits only the time without progress, because the size of the answer has no bound.
+func pollTakedowns(ctx context.Context, transport http.RoundTripper, table TakedownTable, id cluster.NodeID, mergedDigest string) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(deliveryTimeout, cancel)
+	defer idleTimer.Stop()
+	transport = progressTransport{next: transport, reportProgress: func() { idleTimer.Reset(deliveryTimeout) }}
+	query := url.Values{queryKnownDigest: {mergedDigest, computeTakedownDigest(table.GetTakedowns())}}
+	list, err := callNode[takedownList](ctx, transport, http.MethodGet, id, pathTakedowns+"?"+query.Encode())
+	if err != nil {
+		return "", err
+	}
+	if list.Takedowns != nil {
+		table.ApplyTakedowns(list.Takedowns)
+	}
+	return list.Digest, nil
+}
+
+func computeTakedownDigest(takedowns map[string]metadata.Takedown) string {
+	var sum uint64
+	for stream, takedown := range takedowns {
+		sum += xxh3.HashStringSeed(stream, takedown.Epoch)
+	}
+	return strconv.FormatUint(sum, 16)
+}
+
+// NewPollHandler adds the route that other servers poll to next.
+func NewPollHandler(next http.Handler, table TakedownTable) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
-	for _, route := range api.ListPlaybackRoutes() {
-		mux.HandleFunc(route, func(writer http.ResponseWriter, request *http.Request) {
-			if waitUntilCurrent(request.Context(), r.IsComplete.Load) {
-				recheck.ServeHTTP(writer, request)
-				return
-			}
-			problem := api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"server %s has started without etcd's data and awaits the other servers, so it cannot tell whether the stream is private or taken down", r.Self.ID)
-			api.SetPlaybackHeaders(writer.Header())
-			r.Signer.RenewOnRefusal(writer.Header(), request.URL, problem)
-			api.WriteError(writer, problem)
-		})
-	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if r.IsComplete.Load() {
-			next.ServeHTTP(writer, request)
-			return
+	mux.Handle("GET "+pathTakedowns, api.NewJSONHandler(func(request *http.Request) (takedownList, error) {
+		takedowns := table.GetTakedowns()
+		list := takedownList{Digest: computeTakedownDigest(takedowns)}
+		if !slices.Contains(request.URL.Query()[queryKnownDigest], list.Digest) {
+			list.Takedowns = takedowns
 		}
-		mux.ServeHTTP(writer, request)
-	})
+		return list, nil
+	}))
+	return mux
 }

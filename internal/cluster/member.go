@@ -59,12 +59,9 @@ func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnus
 
 // GetFailureDomain returns the name of the servers that can fail together with m: FailureDomain, or
 // by default the host of PeerAddress. All malformed addresses give one shared name.
-func (m Member) GetFailureDomain() string { return cmp.Or(m.FailureDomain, m.GetHost()) }
-
-// GetHost returns the host of PeerAddress.
-func (m Member) GetHost() string {
+func (m Member) GetFailureDomain() string {
 	host, _, _ := net.SplitHostPort(m.PeerAddress)
-	return host
+	return cmp.Or(m.FailureDomain, host)
 }
 
 // PrivacySettings are the private streams that one node process declares for the whole cluster.

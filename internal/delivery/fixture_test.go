@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/raid"
@@ -60,7 +62,7 @@ type fixture struct {
 
 type testServer struct {
 	*Service
-	mux                *http.ServeMux
+	mux                *access.Mux
 	copyBps, repairBps atomic.Int64
 	requiredRepairBps  atomic.Int64
 	// isCutOff stops segments and proofs.
@@ -93,7 +95,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 		t.Fatal(err)
 	}
 	for _, member := range members {
-		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: http.NewServeMux()}
+		network, server := fabric.StartNetwork(t, member.ID), &testServer{mux: accesstest.NewMux()}
 		scheduler := egress.New(egress.Options{CapacityBps: capacityBps, CPUQueue: cpuQueues[member.ID]})
 		hub := replica.New(replica.Options{
 			Self: member.ID, Network: network, Roster: fabric.Roster, Locator: f, Window: f, ChargeEgress: scheduler.ChargeBytes, Logger: logger,

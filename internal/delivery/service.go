@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
@@ -101,9 +102,9 @@ func New(options Options) *Service {
 }
 
 // RegisterRoutes adds api.RouteLive and api.RouteLeave to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
-	mux.HandleFunc(api.RouteLive, s.handleLive)
-	mux.HandleFunc(api.RouteLeave, s.handleLeave)
+func (s *Service) RegisterRoutes(mux *access.Mux) {
+	mux.HandleFunc(api.RouteLive, access.ClassViewer, s.handleLive)
+	mux.HandleFunc(api.RouteLeave, access.ClassSlotOwner, s.handleLeave)
 }
 
 // Run returns after ctx ends and the goroutines of the Service have exited.

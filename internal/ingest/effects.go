@@ -169,7 +169,14 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 		r.service.options.Logger.Warn("ingest message cannot be decoded", "peer", from, "error", err)
 		return
 	}
-	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
+	switch kind := message.Kind.(type) {
+	case *ingestpb.Message_LeaseRequest:
+		r.service.answerLeaseRequest(from, kind.LeaseRequest)
+	case *ingestpb.Message_LeaseAnswer:
+		r.service.handleLeaseAnswer(from, kind.LeaseAnswer)
+	default:
+		r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
+	}
 }
 
 func (r receiver) HandleDisconnect(id cluster.NodeID) {

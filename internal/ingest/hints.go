@@ -149,8 +149,7 @@ func (s *Service) readByHints(ctx context.Context, request *ingestpb.ReadRequest
 	responses := make(chan *ingestpb.ReadResponse, len(servers))
 	for _, id := range servers {
 		calls.Go(func() {
-			response, _ := callHolder(ctx, s.holders, string(id), holder.ReadSegment, request) // An error means no answer.
-			responses <- response
+			responses <- s.callReadSegment(ctx, string(id), request)
 		})
 	}
 	for range servers {

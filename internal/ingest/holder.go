@@ -227,5 +227,5 @@ func (h holderServer) ReadSegment(ctx context.Context, request *ingestpb.ReadReq
 	default:
 		s.options.Egress.ChargeBytes(size)
 	}
-	return s.attachBody(ctx, request, response), nil
+	return s.attachLease(request.Stream, s.attachBody(ctx, request, response)), nil
 }

@@ -137,6 +137,7 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 		return s.readSegment(ctx, &ingestpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
 	}, func(retained context.Context, saved *segment.Segment) error {
 		finishSearch()
+		s.requestLease(ctx, stream)
 		defer context.AfterFunc(retained, func() { httpserver.AbortRequest(request.Context()) })()
 		return s.writeSegment(retained, writer, request, saved, deadline)
 	})

@@ -121,7 +121,7 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *ing
 	answer := readAnswer{server: server, askedAt: time.Now()}
 	mayBeRetained := s.mayBeRetained(request.Number) // No record or holder can then prove its absence.
 	if server != "" {
-		answer.response, _ = callHolder(ctx, s.holders, server, holder.ReadSegment, request) // An error means no answer.
+		answer.response = s.callReadSegment(ctx, server, request)
 		if mayBeRetained && answer.response.GetSegment() == nil {
 			answer.response = &ingestpb.ReadResponse{Route: answer.response.GetRoute()}
 		}

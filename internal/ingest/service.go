@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/health"
@@ -73,6 +75,7 @@ type Options struct {
 	Self     cluster.Member
 	Network  *peer.Network
 	Metadata Metadata
+	Leases   *access.Leases
 	Log      *segmentlog.Log
 	Origin   ownership.Origin
 	Egress   Egress
@@ -103,12 +106,13 @@ type Options struct {
 
 // Service drives the ownership state machine of one server with real I/O.
 type Service struct {
-	options   Options
-	startedAt time.Time
-	metrics   *metrics
-	routes    *routeCache
-	holders   *holderPool
-	takedowns sync.Map // Stream name to metadata.Takedown.
+	options      Options
+	startedAt    time.Time
+	metrics      *metrics
+	routes       *routeCache
+	holders      *holderPool
+	leaseAnswers leaseAnswers
+	takedowns    sync.Map // Stream name to metadata.Takedown.
 
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
 	control, saves *peer.Messenger
@@ -137,6 +141,7 @@ type Service struct {
 
 // New indexes the segments of options.Log. The caller must call Run.
 func New(options Options) (*Service, error) {
+	options.Leases = cmp.Or(options.Leases, access.NewLeases(noPolicies{}))
 	s := &Service{
 		options:         options,
 		recordsRestored: make(chan struct{}),
@@ -195,6 +200,10 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		s.repairUnrecorded(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.pollLeaseGroups(ctx)
 		return nil
 	})
 	group.Go(func() error {

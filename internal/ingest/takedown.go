@@ -11,12 +11,41 @@ import (
 // ApplyTakedown ends this server's reads of the numbers of takedown, whichever server stores them.
 // If it stores any itself, it deletes them and gives up its role.
 func (s *Service) ApplyTakedown(stream string, takedown metadata.Takedown) {
-	s.takedowns.Store(stream, takedown)
+	for {
+		known, isKnown := s.takedowns.LoadOrStore(stream, takedown)
+		if isKnown && known.(metadata.Takedown).Epoch > takedown.Epoch {
+			return
+		}
+		if !isKnown || s.takedowns.CompareAndSwap(stream, known, takedown) {
+			break
+		}
+	}
 	s.routes.mergeRoute(stream, &ingestpb.Route{Epoch: takedown.Epoch})
 	s.useNode(func(node *ownership.Node, now time.Time) {
 		node.DeleteRetained(stream, takedown.LastNumber)
+		node.SealEpoch(now, stream, takedown.Epoch-1)
 		node.RefreshRecord(now, stream)
 	})
+}
+
+// GetTakedown returns the latest applied takedown of stream, or the zero Takedown.
+func (s *Service) GetTakedown(stream string) metadata.Takedown {
+	value, _ := s.takedowns.Load(stream)
+	takedown, _ := value.(metadata.Takedown)
+	return takedown
+}
+
+// ReportEpoch reports whether this process has sealed revocation.Epoch, and whether it has voted to close it.
+func (s *Service) ReportEpoch(revocation metadata.Revocation) (isSealed, hasVoted bool) {
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		isSealed = node.IsEpochSealed(revocation.Stream, revocation.Epoch)
+		if revocation.Epoch > revocation.Takedown.Epoch {
+			node.InspectStream(now, revocation.Stream) // A jump replaces silent holders, and its owner reads the new key.
+		} else if revocation.NeedsVote {
+			hasVoted = node.VoteForJump(now, revocation.Stream, revocation.Epoch)
+		}
+	})
+	return isSealed, hasVoted
 }
 
 func (s *Service) isTakenDown(stream string, number uint64) bool {

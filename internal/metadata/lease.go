@@ -125,12 +125,13 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 	if err != nil {
 		return err
 	}
-	leaseRevision := getModRevision(current[leaseKey])
+	leaseRevision, previousPatterns := getModRevision(current[leaseKey]), ""
 	if getModRevision(current[memberKey]) != 0 { // A process that cannot reach etcd has no lease, but runs.
 		holder, err := decodeRead[cluster.Member](current[memberKey])
 		if err != nil {
 			return err
 		}
+		previousPatterns = holder.Privacy.Patterns
 		// A rollback brings a predecessor back, and makes revisions incomparable.
 		isSuccessor := *publishedRevision != 0 && leaseRevision > *publishedRevision && c.history.getHistory().loss == nil
 		if holder.BootID != self.BootID && (isSuccessor || (c.isRunning != nil && c.isRunning(ctx, holder))) {
@@ -141,10 +142,14 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 				self.ID, holder.PeerAddress)
 		}
 	}
-	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
+	writes := []clientv3.Op{
 		clientv3.OpPut(memberKey, encodeValue(self)),
 		clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease)),
-	}, nil))
+	}
+	if self.Privacy.Patterns != previousPatterns {
+		writes = append(writes, clientv3.OpPut(privacyVersionKey, ""))
+	}
+	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
 	if err != nil {
 		return err
 	}

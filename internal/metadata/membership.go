@@ -153,12 +153,14 @@ func (c *Client) followMembers(ctx context.Context) {
 		case <-recheck:
 		}
 		var members []cluster.Member
+		revision := c.members.getRevision()
 		members, changed = c.members.listMembers()
 		if recheck = nil; !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
 			recheck = time.After(LeaseRenewalInterval)
 		}
 		roster := cluster.NewRoster(members)
 		c.roster.Store(roster)
+		c.members.rosterRevision.Store(revision)
 		if member, _ := roster.GetMember(self.ID); member.Live && member.BootID == self.BootID {
 			markRegistered()
 		} else if member.Live && c.isRegistered() {

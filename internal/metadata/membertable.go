@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,6 +16,8 @@ import (
 // memberTable is a node's copy of nodePrefix. It is safe for concurrent use.
 type memberTable struct {
 	logger *slog.Logger
+	// rosterRevision is the revision up to which the Client's roster has the changes.
+	rosterRevision atomic.Int64
 
 	mu sync.Mutex // Guards the fields below.
 	// events has the newest event of each key, including the deletions after snapshotRevision.
@@ -95,6 +98,12 @@ func (t *memberTable) listMembers() ([]cluster.Member, <-chan struct{}) {
 		members = append(members, member)
 	}
 	return members, t.changed
+}
+
+func (t *memberTable) getRevision() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.revision
 }
 
 func (t *memberTable) countMembers() int {

@@ -10,6 +10,9 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
+// unconfirmedPrefix has Revocation.Unconfirmed, so that a repeated call finds the servers that must confirm a takedown.
+const unconfirmedPrefix = keyRoot + "unconfirmed-takedowns/"
+
 // Revocation brings the current key and takedown of a stream to a holder, which may be cut off from etcd.
 type Revocation struct {
 	Stream       string    `json:"stream"`
@@ -17,6 +20,11 @@ type Revocation struct {
 	Revision     int64     `json:"revision"`
 	Key          StreamKey `json:"key"`
 	Takedown     Takedown  `json:"takedown,omitzero"`
+	// Epoch is the one whose holders must stop saving with an earlier key. NeedsVote asks its voters to close it.
+	Epoch     uint64 `json:"epoch"`
+	NeedsVote bool   `json:"needs_vote,omitempty"`
+	// Unconfirmed is the record that Takedown has replaced, until ConfirmTakedown. Otherwise its Revision is 0.
+	Unconfirmed StreamRecord `json:"-"`
 	// Record is the stream's at Revision.
 	Record StreamRecord `json:"-"`
 	// IsFirstKey is true if Key has replaced no other.
@@ -27,7 +35,7 @@ type Revocation struct {
 
 // ReadRevocation returns the current state of stream.
 func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
-	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream))
+	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream), clientv3.OpGet(unconfirmedPrefix+stream))
 	floor := c.GetPosition().Generation.NumberFloor
 	if floor > 0 {
 		reads = append(reads, buildAwaitedCount(floor), clientv3.OpGet(getAwaitedPrefix(floor)+string(UnknownServers)))
@@ -39,11 +47,13 @@ func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation,
 	record, recordErr := c.decodeStreamReads(stream, result.responses[:2])
 	key, keyErr := decodeStreamKey(result.responses[2], result.responses[3])
 	takedown, err := decodeRead[Takedown](result.responses[4])
+	unconfirmed, unconfirmedErr := decodeRead[StreamRecord](result.responses[5])
+	unconfirmed.Revision = getModRevision(result.responses[5])
 	return Revocation{
-		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record,
+		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record, Unconfirmed: unconfirmed,
 		IsFirstKey:         KeyEntry{key, takedown}.isFirstKey(),
-		MayHaveUnknownPair: floor > 0 && (result.responses[5].GetResponseRange().Count >= 2 || getModRevision(result.responses[6]) != 0),
-	}, errors.Join(recordErr, keyErr, err)
+		MayHaveUnknownPair: floor > 0 && (result.responses[6].GetResponseRange().Count >= 2 || getModRevision(result.responses[7]) != 0),
+	}, errors.Join(recordErr, keyErr, unconfirmedErr, err)
 }
 
 // ApplyRevocation makes this node refuse every key that precedes revocation, and adds revocation to its KeyTable.
@@ -55,12 +65,30 @@ func (c *Client) ApplyRevocation(revocation Revocation) error {
 	return nil
 }
 
-// ReadHolderState reports whether holder is the registered process of its node, and whether that node has its lease.
-func (c *Client) ReadHolderState(ctx context.Context, holder Holder) (isRegistered, hasLease bool, err error) {
+// buildUnconfirmedWrites returns the writes that accompany the takedown of record.
+func buildUnconfirmedWrites(record StreamRecord) []clientv3.Op {
+	if record.Retired || record.Owner.ID == "" {
+		return nil
+	}
+	return []clientv3.Op{clientv3.OpPut(unconfirmedPrefix+record.Stream, encodeValue(record))}
+}
+
+// ConfirmTakedown deletes revocation.Unconfirmed, unless a later takedown has replaced it.
+func (c *Client) ConfirmTakedown(ctx context.Context, revocation Revocation) error {
+	key := unconfirmedPrefix + revocation.Stream
+	_, err := c.swaps.commitOperations(ctx, key, newConditionalWrite(key, revocation.Unconfirmed.Revision, clientv3.OpDelete(key)))
+	return err
+}
+
+// ReadHolderState reports whether the server of holder has been removed, and whether the process holder has its lease.
+func (c *Client) ReadHolderState(ctx context.Context, holder Holder) (isRemoved, hasLease bool, err error) {
 	current, err := c.readRegistration(ctx, holder.ID)
 	if err != nil {
 		return false, false, err
 	}
 	member, err := decodeRead[cluster.Member](current[memberPrefix+string(holder.ID)])
-	return member.ID == holder.ID && member.BootID == holder.BootID, getModRevision(current[leasePrefix+string(holder.ID)]) != 0, err
+	if err == nil && c.IsHistoryLost() { // A fenced etcd lacks servers that still run.
+		err = ErrHistoryLost
+	}
+	return member.ID == "", member.BootID == holder.BootID && getModRevision(current[leasePrefix+string(holder.ID)]) != 0, err
 }

@@ -20,9 +20,6 @@ type Takedown struct {
 	LastNumber uint64 `json:"last_number"`
 	// KeyOrder is the StreamKey.Order of the key's deletion.
 	KeyOrder uint64 `json:"key_order,omitempty"`
-	// Owner and Backup are the last holders before the takedown, which must confirm it.
-	Owner  Holder `json:"owner,omitzero"`
-	Backup Holder `json:"backup,omitzero"`
 }
 
 // TakeDownStream deletes the key and the raid of stream, replaces its record by the result of
@@ -40,19 +37,14 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.getWriter(), true
 		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(key)}
-		if current.NeedsKey { // The previous takedown may be unconfirmed.
-			takedown.Owner, takedown.Backup = previous.Takedown.Owner, previous.Takedown.Backup
-		} else if !current.Retired {
-			takedown.Owner, takedown.Backup = current.Owner, current.Backup
-		}
 		return streamChange{
 			conditions: []clientv3.Cmp{compareNotChangedAfter(activePrefix+stream, current.Revision), compareNotChangedAfter(retiredPrefix+stream, current.Revision)},
-			writes: []clientv3.Op{
-				clientv3.OpDelete(raidPrefix + stream),
-				clientv3.OpDelete(activePrefix + stream),
+			writes: append(buildUnconfirmedWrites(previous.Record),
+				clientv3.OpDelete(raidPrefix+stream),
+				clientv3.OpDelete(activePrefix+stream),
 				clientv3.OpPut(retiredPrefix+stream, encodeValue(retired)),
 				clientv3.OpPut(takedownPrefix+stream, encodeValue(takedown)),
-			},
+			),
 			key: &StreamKey{Order: takedown.KeyOrder}, revokesKey: true, takedown: takedown,
 		}, nil
 	})

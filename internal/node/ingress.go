@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -98,8 +99,8 @@ func (n *ingressNode) startListeners(ctx context.Context, group *errgroup.Group)
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	mux := newMux(n.Metrics, func() error { return cmp.Or(n.checkPublicCertificate(), n.service.CheckHealth()) })
-	mux.HandleFunc("GET "+api.PathIngressStatus, func(writer http.ResponseWriter, _ *http.Request) {
+	mux := newMux(access.Options{}, n.Metrics, func() error { return cmp.Or(n.checkPublicCertificate(), n.service.CheckHealth()) })
+	mux.HandleFunc("GET "+api.PathIngressStatus, access.ClassPublic, func(writer http.ResponseWriter, _ *http.Request) {
 		api.WriteDocument(writer, http.StatusOK, n.describeStatus())
 	})
 	n.Logger.Info("node started", "version", GetVersion(), "role", cluster.RoleIngress)

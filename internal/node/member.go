@@ -108,12 +108,10 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	}
 	generations := newGenerationGuard(m.metadata)
 	m.privacy, err = privacy.NewPolicy(privacy.Options{
-		Self: m.self, Metadata: m.metadata, Transport: m.network.NewHTTPTransport(privacy.Protocol), ListConnectedPeers: m.network.ListConnectedPeers,
-		ObservePeerHeader: generations.checkPeerHeader, ClusterSecrets: m.secrets, Signer: m.signer, DataDirectory: own.dataDirectory, Logger: m.Logger,
+		Self: m.self, Metadata: m.metadata, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
 	})
-	m.addServices(m.privacy.Run, m.privacy.FollowPeers, generations.waitForRestore)
+	m.addServices(m.privacy.Run, generations.waitForRestore)
 	m.addServices(m.sendRestoreNotices, func(ctx context.Context) error { return m.receiveRestoreNotices(ctx, generations) })
-	m.addInternalRoutes(privacy.Protocol, generations.addFloorHeader(m.privacy.ServeSummary))
 	return m, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/httpserver"
@@ -42,7 +43,7 @@ func RunMetadata(ctx context.Context, settings config.Metadata, environment Envi
 	keys.registerCertificateMetrics(metrics)
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "bitlark_node_etcd_alarms", Help: "Alarms by which etcd refuses writes."},
 		func() float64 { return float64(len(current.Load().listAlarms())) }))
-	mux := newMux(prometheus.Gatherers{metrics, prometheus.DefaultGatherer}, func() error { // etcd registers its metrics globally.
+	mux := newMux(access.Options{}, prometheus.Gatherers{metrics, prometheus.DefaultGatherer}, func() error { // etcd registers its metrics globally.
 		return cmp.Or(current.Load().checkHealth(), keys.checkPublicCertificate())
 	})
 	group, ctx := errgroup.WithContext(ctx)

@@ -10,23 +10,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 )
 
 const routeUnmatched = "/"
 
 // newMux returns the routes that every node has. checkHealth decides the answer of /healthz.
-func newMux(metrics prometheus.Gatherer, checkHealth func() error) *http.ServeMux {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+func newMux(options access.Options, metrics prometheus.Gatherer, checkHealth func() error) *access.Mux {
+	mux := access.NewMux(options)
+	mux.Handle("GET /metrics", access.ClassPublic, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", access.ClassPublic, func(writer http.ResponseWriter, _ *http.Request) {
 		if err := checkHealth(); err != nil {
 			api.WriteError(writer, err)
 			return
 		}
 		_, _ = io.WriteString(writer, "ok\n")
 	})
-	mux.HandleFunc(routeUnmatched, func(writer http.ResponseWriter, request *http.Request) { serveUnmatchedRequest(mux, writer, request) })
+	mux.HandleFunc(routeUnmatched, access.ClassPublic, func(writer http.ResponseWriter, request *http.Request) { serveUnmatchedRequest(mux, writer, request) })
 	return mux
 }
 
@@ -45,7 +46,7 @@ func rejectUncleanAdminPaths(next http.Handler) http.Handler {
 }
 
 // serveUnmatchedRequest answers CORS preflights, and every request that has no route.
-func serveUnmatchedRequest(mux *http.ServeMux, writer http.ResponseWriter, request *http.Request) {
+func serveUnmatchedRequest(mux *access.Mux, writer http.ResponseWriter, request *http.Request) {
 	api.SetPlaybackHeaders(writer.Header())
 	if request.Method == http.MethodOptions {
 		writer.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, DELETE")
@@ -64,9 +65,19 @@ func serveUnmatchedRequest(mux *http.ServeMux, writer http.ResponseWriter, reque
 }
 
 // listAllowedMethods returns the methods for which mux has a route at the path of request.
-func listAllowedMethods(mux *http.ServeMux, request *http.Request) []string {
+func listAllowedMethods(mux *access.Mux, request *http.Request) []string {
 	return slices.DeleteFunc([]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}, func(method string) bool {
-		_, pattern := mux.Handler(&http.Request{Method: method, Host: request.Host, URL: request.URL})
-		return pattern == routeUnmatched
+		return mux.FindPattern(&http.Request{Method: method, Host: request.Host, URL: request.URL}) == routeUnmatched
 	})
+}
+
+// mountRoutes serves the patterns of routes, which register adds to a ServeMux, under their classes. Any other is unreachable.
+func mountRoutes(mux *access.Mux, register func(*http.ServeMux), routes map[access.Class][]string) {
+	inner := http.NewServeMux()
+	register(inner)
+	for class, patterns := range routes {
+		for _, pattern := range patterns {
+			mux.Handle(pattern, class, inner)
+		}
+	}
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 )
 
 func TestUnmatchedRequestsGetProblems(t *testing.T) {
-	mux := newMux(prometheus.NewRegistry(), func() error { return nil })
-	mux.Handle(api.RouteLive, http.NotFoundHandler())
-	mux.Handle(api.RouteLeave, http.NotFoundHandler())
+	mux := newMux(access.Options{Viewers: new(access.Guard)}, prometheus.NewRegistry(), func() error { return nil })
+	mux.Handle(api.RouteLive, access.ClassViewer, http.NotFoundHandler())
+	mux.Handle(api.RouteLeave, access.ClassSlotOwner, http.NotFoundHandler())
 	for _, expected := range []struct {
 		path, allow string
 		status      int

@@ -17,7 +17,7 @@ var errStopped = errors.New("node has stopped on request")
 // runServices registers the node in etcd, and then runs its services and serves handler. Once
 // StopRequested is closed it calls handOver, and lets running requests finish before it returns.
 func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
-	handler = rejectUncleanAdminPaths(m.privacy.NewGuard(handler)) // The guard has a ServeMux too.
+	handler = rejectUncleanAdminPaths(handler)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })

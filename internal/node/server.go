@@ -7,7 +7,9 @@ import (
 	"net/netip"
 	"path/filepath"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/admin"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -44,6 +46,7 @@ type server struct {
 	process  *ServerProcess
 	storage  storageMonitor
 
+	leases          *access.Leases
 	takedowns       *takedownTable
 	heldStreamsFile *heldStreamsFile
 }
@@ -100,8 +103,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsCongested:        s.cpuMonitor.IsCongested,
 		AcceptsConnections: func() bool { return !s.isRecovering() && !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
+	s.leases = access.NewLeases(policyStore{s})
 	hub := replica.New(replica.Options{
-		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s,
+		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s, Leases: s.leases,
 		IsSegmentStored: func(stream string, number uint64) bool { return s.ingest.IsSegmentStored(stream, number) },
 		ChargeEgress:    scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
 		Logger: s.Logger, Metrics: s.Metrics,
@@ -116,7 +120,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	}
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = ingest.New(ingest.Options{
-		Self: s.self, Network: s.network, Metadata: s.metadata, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
+		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
 		HeldStreams: heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
@@ -144,11 +148,17 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 
-	mux := newMux(s.Metrics, s.checkDiskAndHealth)
-	s.waitUntilReady = directoryAgent.WaitUntilReady
-	directoryAgent.RegisterRoutes(mux)
+	guard := &access.Guard{Self: s.self.ID, Policies: policyStore{s}, Leases: s.leases, Signer: s.signer}
+	mux := newMux(access.Options{Viewers: guard}, s.Metrics, s.checkDiskAndHealth)
+	s.waitUntilReady = func(ctx context.Context) {
+		directoryAgent.WaitUntilReady(ctx)
+		s.leases.WaitForFirstRenewal(ctx)
+	}
+	mountRoutes(mux, directoryAgent.RegisterRoutes, map[access.Class][]string{access.ClassPublic: {api.RouteEntryList}})
 	web.RegisterRoutes(mux, s.self, s.metadata)
-	s.ingest.RegisterRoutes(mux)
+	mountRoutes(mux, s.ingest.RegisterRoutes, map[access.Class][]string{
+		access.ClassPublisher: {api.RouteUpload, api.RouteOpenBroadcast, api.RouteEndBroadcast}, access.ClassViewer: {api.RouteSegment},
+	})
 	s.delivery.RegisterRoutes(mux)
 	s.playback = playback.New(playback.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
@@ -158,7 +168,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads, Latest: &s.process.latestHLSUpload,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
-	hlsUpload.RegisterRoutes(mux)
+	mountRoutes(mux, hlsUpload.RegisterRoutes, map[access.Class][]string{access.ClassPublisher: {"/ingest/{stream}/{key}/{path...}"}})
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
@@ -166,13 +176,11 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
-	handler := s.enforceTakedowns(mux, settings.DataDir)
+	s.followTakedowns(settings.DataDir)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
-	takedownView := admin.NewTakedownView(s.self, s.metadata, s.takedowns, adminTransport)
-	handler = takedownView.NewGuard(handler)
-	s.addInternalRoutes(directory.HTTPProtocol, s.privacy.NewGuard(handler))
-	s.addServices(takedownView.Run, func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
-	adminHandler := takedownView.NewPollHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics))
+	s.addInternalRoutes(directory.HTTPProtocol, mux)
+	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
+	adminHandler := admin.NewPollHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), s.takedowns)
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
@@ -182,7 +190,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	}
 	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, readInitialWindow)
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", s.cpuMonitor.IsSaturated)
-	return handler, nil
+	return mux, nil
 }
 
 // ReadSegment implements replica.Window. The hub is built before the ingest service, which needs it.

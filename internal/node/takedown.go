@@ -3,11 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"net/http"
-	"sync"
 
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -46,10 +43,9 @@ func (t *takedownTable) SaveRevocation(ctx context.Context, _ metadata.Revocatio
 	return t.waitUntilSaved(ctx)
 }
 
-// HoldsStream implements admin.Recipient.
-func (t *takedownTable) HoldsStream(stream string) bool {
-	_, isHeld := t.server.ingest.GetHeldStream(stream)
-	return isHeld
+// ReportEpoch implements admin.Recipient.
+func (t *takedownTable) ReportEpoch(revocation metadata.Revocation) (isSealed, hasVoted bool) {
+	return t.server.ingest.ReportEpoch(revocation)
 }
 
 // enforceTable makes the services apply each takedown of the key table, until ctx ends.
@@ -63,41 +59,25 @@ func (t *takedownTable) enforceTable(ctx context.Context) {
 	close(t.enforced)
 }
 
-// enforceTakedowns returns a handler that holds requests until the server knows every takedown. Its
-// disk may have segments that were taken down while it was stopped.
-func (s *server) enforceTakedowns(next http.Handler, dataDirectory string) http.Handler {
-	table := &takedownTable{server: s, file: newKeyTableFile(dataDirectory, s.metadata.GetKeyTable(), s.Logger), enforced: make(chan struct{})}
-	loaded := make(chan struct{})
-	s.addServices(table.file.saveChanges, func(ctx context.Context) error {
-		table.enforceTable(ctx)
-		closeLoaded := sync.OnceFunc(func() { close(loaded) })
-		s.metadata.WatchTakedowns(ctx, func(map[string]metadata.Takedown) { closeLoaded() })
-		return nil
+// followTakedowns applies the key table and keeps it in dataDirectory. Each lease from etcd follows its takedowns.
+func (s *server) followTakedowns(dataDirectory string) {
+	s.takedowns = &takedownTable{server: s, file: newKeyTableFile(dataDirectory, s.metadata.GetKeyTable(), s.Logger), enforced: make(chan struct{})}
+	s.addServices(s.takedowns.file.saveChanges, func(ctx context.Context) error {
+		s.takedowns.enforceTable(ctx)
+		return s.renewLeases(ctx)
 	})
-	s.takedowns = table
-	next = s.recoverTakedowns(next)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !notify.IsClosed(loaded) { // Only a non-blocking receive avoids the channel's lock.
-			select {
-			case <-loaded:
-			case <-request.Context().Done():
-				api.WriteError(writer, request.Context().Err())
-				return
-			}
-		}
-		next.ServeHTTP(writer, request)
-	})
+	s.recoverTakedowns()
 }
 
-// recoverTakedowns returns a handler that refuses playback while other servers may have takedowns that etcd has lost.
-func (s *server) recoverTakedowns(next http.Handler) http.Handler {
+// recoverTakedowns merges the takedowns that etcd has lost from the other servers.
+func (s *server) recoverTakedowns() {
 	if len(s.metadata.GetRetainedHistory().Servers) == 0 { // A recovery in the fence has awaited no former server, but the restore names them.
 		s.process.areTakedownsRecovered.Store(false)
 	}
 	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() }
 	transport := s.network.NewHTTPTransport(admin.Protocol)
 	recovery := admin.TakedownRecovery{
-		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Signer: s.signer, Transport: transport,
+		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Transport: transport,
 		IsComplete: &s.process.areTakedownsRecovered,
 	}
 	s.addServices(func(ctx context.Context) error {
@@ -108,7 +88,6 @@ func (s *server) recoverTakedowns(next http.Handler) http.Handler {
 		}
 		return err
 	})
-	return recovery.NewGuard(next, s.privacy.NewGuard(next))
 }
 
 // mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the floor.

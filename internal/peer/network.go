@@ -45,19 +45,17 @@ type Network struct {
 	handshakeKeys [][]byte
 	rejectionLog  rate.Sometimes
 
-	mu               sync.Mutex // Guards the fields below.
-	connectionCounts map[cluster.NodeID]int
-	listeners        map[string]*protocolListener
+	mu        sync.Mutex // Guards the fields below.
+	listeners map[string]*protocolListener
 }
 
 // NewNetwork returns a Network that accepts connections while Run is active.
 func NewNetwork(options Options) *Network {
 	return &Network{
-		options:          options,
-		handshakeKeys:    options.Secrets.DeriveKeys("peer handshake"),
-		rejectionLog:     rate.Sometimes{Interval: 10 * time.Second},
-		listeners:        make(map[string]*protocolListener),
-		connectionCounts: make(map[cluster.NodeID]int),
+		options:       options,
+		handshakeKeys: options.Secrets.DeriveKeys("peer handshake"),
+		rejectionLog:  rate.Sometimes{Interval: 10 * time.Second},
+		listeners:     make(map[string]*protocolListener),
 	}
 }
 
@@ -90,7 +88,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 		connection.Close()
 		return nil, fmt.Errorf("handshake with node %q: %w", to, err)
 	}
-	return n.registerConnection(secured, to), nil
+	return &Conn{Conn: secured, Peer: to}, nil
 }
 
 // Listen returns the listener of protocol. Its connections have type *Conn.
@@ -140,10 +138,7 @@ func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 		return
 	}
 	if err == nil {
-		accepted := n.registerConnection(secured, received.from)
-		if err = n.getListener(received.protocol).deliverConnection(ctx, accepted); err != nil {
-			accepted.unregister()
-		}
+		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from})
 	}
 	if err != nil {
 		connection.Close()

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"log/slog"
 	"maps"
-	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -16,14 +15,11 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // Metadata is the node's view of etcd.
 type Metadata interface {
 	cluster.RosterSource
-	// GetLastContact returns when etcd was last known to be reachable.
-	GetLastContact() time.Time
 	// GetFenceID returns "" unless etcd has lost data and awaits a restore.
 	GetFenceID() string
 	// SetPrivacy publishes cluster.Member.Privacy and PrivacySummary.
@@ -33,15 +29,9 @@ type Metadata interface {
 // Options configures a Policy.
 type Options struct {
 	// Self.Privacy is the result of DeclareSettings.
-	Self     cluster.Member
-	Metadata Metadata
-	// Transport sends a request for http://NODE-ID/ to that node's ServeSummary.
-	Transport          *http.Transport
-	ListConnectedPeers func() []cluster.NodeID
-	// ObservePeerHeader receives the header of each response to such a request. It may be nil.
-	ObservePeerHeader func(http.Header)
-	ClusterSecrets    credentials.Secrets
-	Signer            *token.Signer
+	Self           cluster.Member
+	Metadata       Metadata
+	ClusterSecrets credentials.Secrets
 	// DataDirectory keeps the declarations across restarts. It is "" on a node without a disk.
 	DataDirectory string
 	Logger        *slog.Logger
@@ -51,8 +41,6 @@ type Options struct {
 type Policy struct {
 	options Options
 	current atomic.Pointer[rules]
-	// lastPeerContact is when the node sent the last request for a summary that a peer answered.
-	lastPeerContact atomic.Pointer[time.Time]
 
 	mu sync.Mutex // Guards the fields below, and orders the updates of current.
 	// declarations outlast the member records of their nodes, because etcd can return with old or no data.
@@ -69,20 +57,17 @@ type rules struct {
 	declarations declarationTable
 	patterns     []string
 	secrets      credentials.Secrets
-	// summary is the encoded summary of declarations.
-	summary string
 }
 
 // NewPolicy reads the declarations that an earlier process has stored, and publishes their summary.
 // Call it before the node registers: a node then learns of this one and of its private streams together.
-// The caller must call Run and FollowPeers.
+// The caller must call Run.
 func NewPolicy(options Options) (*Policy, error) {
 	declarations, err := readDeclarations(options.DataDirectory, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	p := &Policy{options: options, declarations: declarations}
-	p.lastPeerContact.Store(new(time.Time))
 	p.current.Store(new(rules))
 	p.getRules()
 	return p, nil
@@ -127,10 +112,9 @@ func (p *Policy) updateRules() {
 	merged.declarations, merged.secrets = maps.Clone(p.declarations), p.selectSecrets()
 	correctedIDs := p.declarations.listCorrections(otherSummaries)
 	summary := p.declarations.buildSummary(correctedIDs)
-	merged.summary = encodeSummary(summary)
 	if isRedeclared || p.published == nil || !p.isPublishedEquivalent(summary, correctedIDs) {
 		p.published = summary
-		p.options.Metadata.SetPrivacy(p.options.Self.Privacy, merged.summary)
+		p.options.Metadata.SetPrivacy(p.options.Self.Privacy, encodeSummary(summary))
 	}
 	if !slices.Equal(merged.patterns, p.current.Load().patterns) {
 		p.options.Logger.Info("private streams have changed", "patterns", merged.patterns, "declared_by", p.declarations.listDeclaringNodes())

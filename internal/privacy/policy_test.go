@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/signature"
@@ -32,19 +34,11 @@ type testNode struct {
 	guard  http.Handler
 
 	fenceID        string
-	isEtcdSilent   bool
 	summaryHistory []string
 	declared       cluster.PrivacySettings
 }
 
 func (n *testNode) GetFenceID() string { return n.fenceID }
-
-func (n *testNode) GetLastContact() time.Time {
-	if n.isEtcdSilent {
-		return time.Time{}
-	}
-	return time.Now()
-}
 
 func (n *testNode) SetPrivacy(declared cluster.PrivacySettings, summary string) {
 	n.declared = declared
@@ -64,13 +58,18 @@ func newTestNodeAs(t *testing.T, self cluster.Member, dataDirectory string, memb
 		t.Fatal(err)
 	}
 	node.policy, err = NewPolicy(Options{
-		Self: self, Signer: signer, Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
+		Self: self, Metadata: node, DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
 		ClusterSecrets: credentials.Secrets{[]byte("next cluster secret"), []byte(testClusterSecret)},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.guard = node.policy.NewGuard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	mux, serveNothing := access.NewMux(access.Options{Viewers: &access.Guard{Policies: node.policy, Signer: signer}}), func(http.ResponseWriter, *http.Request) {}
+	for _, route := range []string{api.RouteLive, api.RouteSegment, api.RouteHLSEntry, api.RouteHLSRewind, api.RouteHLSSession} {
+		mux.HandleFunc(route, access.ClassViewer, serveNothing)
+	}
+	mux.HandleFunc("/ingest/", access.ClassPublisher, serveNothing)
+	node.guard = mux
 	return node
 }
 
@@ -100,21 +99,6 @@ func TestGuard(t *testing.T) {
 		guard.ServeHTTP(recorder, httptest.NewRequest(method, signatures.Replace(target), nil))
 		if recorder.Code != expected || (expected != http.StatusOK && recorder.Header().Get("Access-Control-Allow-Origin") != "*") {
 			t.Errorf("%s = %d %v, expected %d with CORS headers", route, recorder.Code, recorder.Header(), expected)
-		}
-	}
-}
-
-func TestGuardRenewsTheTokenOnlyWithA503(t *testing.T) {
-	for expected, member := range map[int]cluster.Member{
-		http.StatusServiceUnavailable: declareMember("a", 1),
-		http.StatusForbidden:          declareMember("a", 1, "paid-*"),
-	} {
-		node, recorder, claims := newTestNode(t, "", member), httptest.NewRecorder(), token.Claims{ViewerID: 1, Stream: "paid-1", Server: "self"}
-		node.isEtcdSilent = true
-		claims.RenewExpiry(time.Now())
-		node.guard.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/streams/paid-1/live?token="+node.policy.options.Signer.SignToken(claims), nil))
-		if link := recorder.Header().Get("Link"); recorder.Code != expected || (link != "") != (expected == http.StatusServiceUnavailable) {
-			t.Errorf("resume = %d with Link %q, expected %d, and a Link only with a 503", recorder.Code, link, expected)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -129,15 +128,6 @@ func TestRestartWithUnchangedSettingsCausesNoRegistration(t *testing.T) {
 	if len(node.summaryHistory) != 1 {
 		t.Errorf("published summaries = %q, expected one", node.summaryHistory)
 	}
-}
-
-func TestNodeWithoutEtcdAndPeersCallsNoStreamPublic(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newTestNode(t, "")
-		node.isEtcdSilent = true
-		node.checkJoin(t, "", http.StatusServiceUnavailable)
-		node.checkJoin(t, signJoin(testSecret), http.StatusOK, declareMember("a", 2, "paid-*"))
-	})
 }
 
 func TestDamagedFileCountsAsALostDisk(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/third_party/hlsjs"
@@ -36,7 +37,7 @@ var watchStyle string
 var files embed.FS
 
 // RegisterRoutes adds /watch/{stream} and /assets/ to the mux of the node self.
-func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.RosterSource) {
+func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterSource) {
 	page := template.Must(template.ParseFS(files, "watch.html"))
 	joinScript := sessionScript + joinStatement
 	contentSecurityPolicy := fmt.Sprintf(policyFormat, computeDigest(joinScript), computeDigest(watchStyle))
@@ -57,10 +58,10 @@ func RegisterRoutes(mux *http.ServeMux, self cluster.Member, roster cluster.Rost
 			"JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
 		})
 	}
-	mux.HandleFunc("GET /watch/{stream}", servePage)
-	mux.HandleFunc("GET /watch/{stream}/{$}", servePage)
-	mux.HandleFunc("GET /assets/{file}", newAssetHandler(files, "assets/"))
-	mux.HandleFunc("GET /assets/hlsjs/{file}", newAssetHandler(hlsjs.Files, ""))
+	mux.HandleFunc("GET /watch/{stream}", access.ClassPublic, servePage)
+	mux.HandleFunc("GET /watch/{stream}/{$}", access.ClassPublic, servePage)
+	mux.HandleFunc("GET /assets/{file}", access.ClassPublic, newAssetHandler(files, "assets/"))
+	mux.HandleFunc("GET /assets/hlsjs/{file}", access.ClassPublic, newAssetHandler(hlsjs.Files, ""))
 }
 
 // listFallbackURLs returns the URLs of the nearest other directory nodes.

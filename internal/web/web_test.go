@@ -6,13 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/cluster"
 )
 
 func TestRoutes(t *testing.T) {
 	self := cluster.Member{ID: "a", Role: cluster.RoleDirectory, Region: "east", PublicURL: "http://a", Live: true}
 	other := cluster.Member{ID: "b", Role: cluster.RoleDirectory, Region: "west", PublicURL: `http://b"><script>`, Live: true}
-	mux := http.NewServeMux()
+	mux := accesstest.NewMux()
 	RegisterRoutes(mux, self, cluster.NewRoster([]cluster.Member{self, other}))
 	for _, testCase := range []struct {
 		path    string

@@ -11,6 +11,8 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
@@ -47,14 +49,14 @@ func buildLargeStatus() api.ClusterStatus {
 
 func TestDashboardAt1200Servers(t *testing.T) {
 	var polls eventLog[time.Time]
-	mux := http.NewServeMux()
+	mux := accesstest.NewMux()
 	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster(nil))
 	web.RegisterDashboard(mux)
-	mux.HandleFunc(api.RouteClusterStatus, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(api.RouteClusterStatus, access.ClassPublic, func(writer http.ResponseWriter, _ *http.Request) {
 		polls.appendEvent(time.Now())
 		_ = json.NewEncoder(writer).Encode(buildLargeStatus())
 	})
-	mux.HandleFunc("GET /v1/admin/streams/{stream}", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /v1/admin/streams/{stream}", access.ClassPublic, func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprint(writer, `{"owner": "server-0-150", "backup": "server-1-150", "replicas": [{"server": "server-0-150", "viewer_count": 7}]}`)
 	})
 	server := httptest.NewServer(mux)

@@ -12,6 +12,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/media"
@@ -252,9 +254,9 @@ func TestWatchPageLeavesANodeThatKeepsRefusing(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
 	startDemoWithHistory(t, c, "show", 4)
-	mux := http.NewServeMux()
+	mux := accesstest.NewMux()
 	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster([]cluster.Member{{ID: "other", Role: cluster.RoleDirectory, PublicURL: c.DirectoryURLs[0], Live: true}}))
-	mux.HandleFunc(api.RouteHLSEntry, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
 		api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica, "isolated").WithRetryAfter(time.Second))
 	})
 	isolated := httptest.NewServer(mux)

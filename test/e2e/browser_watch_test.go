@@ -16,6 +16,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/demo"
@@ -115,9 +117,9 @@ func TestWatchPageWaitsRewindsAndRecovers(t *testing.T) {
 func TestWatchPageHonorsRetryHint(t *testing.T) {
 	const retryAfter = 3 * time.Second
 	var joins eventLog[time.Time]
-	mux := http.NewServeMux()
+	mux := accesstest.NewMux()
 	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster(nil))
-	mux.HandleFunc(api.RouteHLSEntry, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
 		joins.appendEvent(time.Now())
 		api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "full").WithRetryAfter(retryAfter))
 	})

@@ -17,19 +17,26 @@ import (
 // startEtcdProxy returns a flag by which a node reaches etcd only until cutEtcdLink is called.
 func startEtcdProxy(t *testing.T, c *testcluster.Cluster) (endpointFlag string, cutEtcdLink context.CancelFunc) {
 	proxyAddress := c.AllocateAddress()
-	listener, err := net.Listen("tcp", proxyAddress)
+	return "--etcd-endpoints=https://" + proxyAddress, startSeverableProxy(t, proxyAddress, strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://"))
+}
+
+// startSeverableProxy forwards the connections of address to target, until cutLink is called.
+func startSeverableProxy(t *testing.T, address, target string) (cutLink context.CancelFunc) {
+	listener, err := net.Listen("tcp", address)
 	requireNoError(t, err)
-	etcdLink, cutEtcdLink := context.WithCancel(t.Context())
-	t.Cleanup(cutEtcdLink)
-	etcdAddress := strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://")
+	link, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
 	relayConnections(t, listener, func() (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(etcdLink, "tcp", etcdAddress)
+		connection, err := new(net.Dialer).DialContext(link, "tcp", target)
 		if err == nil {
-			context.AfterFunc(etcdLink, func() { connection.Close() })
+			context.AfterFunc(link, func() { connection.Close() })
 		}
 		return connection, err
 	})
-	return "--etcd-endpoints=https://" + proxyAddress, cutEtcdLink
+	return func() {
+		cancel()
+		listener.Close()
+	}
 }
 
 func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {

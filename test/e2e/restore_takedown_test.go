@@ -120,7 +120,8 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 			for _, id := range outdated {
 				c.KillNode(id)
 			}
-			c.RunCommand("takedown", "show")
+			// One server of three stores the takedown, and cannot confirm it.
+			waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
 			for _, id := range append(c.ListIDs(cluster.RoleDirectory), etcdID, stream.Owner) {
 				c.KillNode(id)
 			}
@@ -146,7 +147,7 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 				waitForStateFile(t, c, emptyServer, "retained-history.json", "number_floor", true)
 				testwait.WaitUntil(t, 45*time.Second, func() error {
 					status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(emptyServer).URL+"/v1/streams/show/segments/1", "", nil)
-					if !strings.Contains(string(body), emptyServer+" has started without etcd's data") {
+					if !strings.Contains(string(body), "urn:bitlark:unavailable") {
 						return fmt.Errorf("segment 1 = %d %s, expected the refusal of a recovering server", status, body)
 					}
 					return nil

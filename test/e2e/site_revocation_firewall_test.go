@@ -3,12 +3,12 @@ package e2e
 import (
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 )
 
@@ -55,12 +55,7 @@ func TestRevokedKeyCannotSaveBehindARejectingFirewall(t *testing.T) {
 	}
 	waitForStatus(t, http.StatusCreated, http.MethodPut, owner.URL+"/v1/streams/show/broadcasts/run/segments/1", oldKey, "valid")
 
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if _, err := c.Admin.RotateKey(t.Context(), "show"); err != nil {
-			return // An unconfirmed revocation promises nothing.
-		}
-		if status, _, _ := requestStatus(t.Context(), http.MethodPut, owner.URL+"/v1/streams/show/broadcasts/run/segments/2", oldKey, []byte("revoked")); status == http.StatusCreated {
-			t.Errorf("upload with a revoked key = %d, expected a refusal", status)
-		}
-	})
+	if _, err := c.Admin.RotateKey(t.Context(), "show"); err == nil || !strings.Contains(err.Error(), owner.ID) {
+		t.Errorf("rotation = %v, expected an error that names the owner %s", err, owner.ID)
+	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/raid"
@@ -28,7 +30,7 @@ const retention = segment.WindowDuration + 15*time.Second
 // It is also the Service's Session and Window.
 type fixture struct {
 	service    *Service
-	mux        *http.ServeMux
+	mux        *access.Mux
 	signer     *token.Signer
 	members    []cluster.Member
 	notice     raid.Notice
@@ -56,7 +58,7 @@ func newFixture(t testing.TB) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{mux: http.NewServeMux(), signer: signer, changed: make(chan struct{})}
+	f := &fixture{mux: accesstest.NewMux(), signer: signer, changed: make(chan struct{})}
 	for _, id := range []string{"east-0", "east-1", "east-2", "east-3", "west-0", "east-directory"} {
 		f.members = append(f.members, cluster.Member{ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: id[:4], PublicURL: "http://" + id, Live: true})
 	}

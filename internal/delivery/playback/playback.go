@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
@@ -97,11 +98,11 @@ func New(options Options) *Service {
 }
 
 // RegisterRoutes adds the entry, session, leave and steering routes to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
-	mux.HandleFunc(api.RouteHLSEntry, s.handleEntry)
-	mux.HandleFunc(api.RouteHLSRewind, s.handleEntry)
-	mux.HandleFunc(api.RouteHLSSession, s.handleSessionFile)
-	mux.HandleFunc(api.RouteHLSLeave, s.handleLeave)
+func (s *Service) RegisterRoutes(mux *access.Mux) {
+	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, s.handleEntry)
+	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleEntry)
+	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleSessionFile)
+	mux.HandleFunc(api.RouteHLSLeave, access.ClassSlotOwner, s.handleLeave)
 	RegisterSteering(mux, s.options.Roster, s.options.Signer)
 }
 

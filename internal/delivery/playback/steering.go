@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
@@ -45,8 +46,8 @@ type pathwayClone struct {
 
 // RegisterSteering adds the steering manifest to mux. Directory nodes serve it too: a player
 // reloads it there, so that it keeps learning of backup servers after its own server is gone.
-func RegisterSteering(mux *http.ServeMux, roster cluster.RosterSource, signer *token.Signer) {
-	mux.HandleFunc(strings.Replace(api.RouteHLSSession, "{file}", steeringFile, 1), func(writer http.ResponseWriter, request *http.Request) {
+func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *token.Signer) {
+	mux.HandleFunc(strings.Replace(api.RouteHLSSession, "{file}", steeringFile, 1), access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
 		api.SetPlaybackHeaders(writer.Header())
 		path, claims, err := parseSessionPath(request, signer)
 		if err != nil {

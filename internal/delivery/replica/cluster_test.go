@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/peer/peertest"
@@ -106,7 +108,7 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 		return time.Duration(c.clockOffset.Load())
 	}
 	hub := New(Options{
-		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c,
+		Self: id, Network: network, Roster: c.fabric.Roster, Locator: c, Window: c, Leases: access.NewLeases(new(accesstest.Policies)),
 		Suspensions: suspension.NewConfirmingDetector(readClockOffset, func() time.Duration {
 			if c.isClockStepped.Load() {
 				return 0

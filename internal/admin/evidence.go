@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"maps"
+	"slices"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// evidence is what a directory node has learned about the servers of record since a revocation. Silence and
+// refused connections are no evidence.
+type evidence struct {
+	record metadata.StreamRecord
+	// groups are the lease groups that must be unable to renew. A rotation has none.
+	groups   []metadata.LeaseGroup
+	roster   *cluster.Roster
+	receipts map[cluster.NodeID]receipt
+	// removedIDs are the servers that an operator has declared permanently stopped.
+	removedIDs []cluster.NodeID
+	// areLeasesExpired is true if neither holder process had its etcd lease after receipts were collected.
+	areLeasesExpired bool
+}
+
+func (e *evidence) isSufficient() bool {
+	return e.hasPairStopped() && !slices.ContainsFunc(e.groups, e.mayRenewLease)
+}
+
+// hasReceipt reports whether process itself has answered.
+func (e *evidence) hasReceipt(process metadata.Holder) bool {
+	answer, found := e.receipts[process.ID]
+	return found && answer.BootID == process.BootID
+}
+
+// hasRestarted reports whether another process has answered with the ID of process.
+func (e *evidence) hasRestarted(process metadata.Holder) bool {
+	answer, found := e.receipts[process.ID]
+	return found && answer.BootID != process.BootID
+}
+
+func (e *evidence) isRemoved(process metadata.Holder) bool {
+	return slices.Contains(e.removedIDs, process.ID)
+}
+
+func (e *evidence) isSilent(process metadata.Holder) bool {
+	_, found := e.receipts[process.ID]
+	return !found && !e.isRemoved(process)
+}
+
+// hasPairStopped reports whether the holders can save no further segment with an earlier key. Each save needs both.
+func (e *evidence) hasPairStopped() bool {
+	owner, backup := e.record.Owner, e.record.Backup
+	if e.hasReceipt(owner) || e.hasReceipt(backup) && e.receipts[backup.ID].IsSealed || e.isRemoved(owner) || e.isRemoved(backup) {
+		return true
+	}
+	proof := ownership.StopEvidence{
+		Votes:            make(map[metadata.Holder]bool),
+		RestartedHolders: map[cluster.NodeID]bool{owner.ID: e.hasRestarted(owner), backup.ID: e.hasRestarted(backup)},
+	}
+	for id, answer := range e.receipts {
+		if answer.HasVoted {
+			proof.Votes[metadata.Holder{ID: id, BootID: answer.BootID}] = true
+		}
+	}
+	return e.areLeasesExpired && proof.ProvesStop(e.record)
+}
+
+// mayRenewLease reports whether the members of group that may lack the revocation include a holder and a majority.
+// The new processes of one failure domain may be duplicates, whose predecessors still run behind a partition.
+func (e *evidence) mayRenewLease(group metadata.LeaseGroup) bool {
+	return slices.ContainsFunc(group.Members, func(duplicated metadata.Holder) bool {
+		isInformed := func(member metadata.Holder) bool {
+			return !e.isSilent(member) && (!e.hasRestarted(member) || !e.sharesFailureDomain(member, duplicated))
+		}
+		return len(slices.DeleteFunc(slices.Clone(group.ListHolders()), isInformed)) > 0 &&
+			len(slices.DeleteFunc(slices.Clone(group.Members), isInformed)) >= group.CountMajority()
+	})
+}
+
+// sharesFailureDomain counts each server as a domain of its own if even the holders share one.
+func (e *evidence) sharesFailureDomain(a, b metadata.Holder) bool {
+	getDomain := func(process metadata.Holder) string {
+		member, _ := e.roster.GetMember(process.ID)
+		return member.GetFailureDomain()
+	}
+	return a == b || getDomain(a) == getDomain(b) && getDomain(e.record.Owner) != getDomain(e.record.Backup)
+}
+
+// listServers returns the processes whose receipts can be evidence, with the partner of each that is or was a holder.
+func (e *evidence) listServers() (processes []metadata.Holder, partners map[cluster.NodeID]cluster.NodeID) {
+	byID, partners := make(map[cluster.NodeID]metadata.Holder), make(map[cluster.NodeID]cluster.NodeID)
+	for _, group := range append(slices.Clone(e.groups), e.record.GetLeaseGroup()) {
+		for _, member := range group.Members {
+			byID[member.ID] = member
+		}
+		holders := group.ListHolders()
+		partners[holders[0].ID], partners[holders[1].ID] = holders[1].ID, holders[0].ID
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		processes = append(processes, byID[id])
+	}
+	return processes, partners
+}
+
+func (e *evidence) listSilentIDs() (ids []cluster.NodeID) {
+	processes, _ := e.listServers()
+	for _, process := range processes {
+		if e.isSilent(process) {
+			ids = append(ids, process.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// policyStore is the access.PolicyStore of a server.
+type policyStore struct{ server *server }
+
+func (p policyStore) GetPolicy(stream string) access.Policy {
+	policy, takedown := p.server.privacy.GetPolicy(stream), p.server.ingest.GetTakedown(stream)
+	policy.TakedownEpoch, policy.TakenDownThrough = takedown.Epoch, takedown.LastNumber
+	return policy
+}
+
+func (p policyStore) GetSecrets() credentials.Secrets { return p.server.privacy.GetSecrets() }
+
+// MergePolicy applies a takedown to the hub first, because GetPolicy reports it from the ingest service.
+func (p policyStore) MergePolicy(stream string, policy access.Policy) {
+	if policy.TakedownEpoch > p.server.ingest.GetTakedown(stream).Epoch {
+		p.server.hub.ApplyTakedown(stream, policy.TakedownEpoch, policy.TakenDownThrough)
+		p.server.ingest.ApplyTakedown(stream, metadata.Takedown{Epoch: policy.TakedownEpoch, LastNumber: policy.TakenDownThrough})
+	}
+	p.server.privacy.MergeSecrets(policy)
+}
+
+// renewLeases renews the server's lease from etcd until ctx ends.
+func (s *server) renewLeases(ctx context.Context) error {
+	s.leases.RenewFromEtcd(ctx, func(ctx context.Context) error {
+		err := s.metadata.ConfirmAccessPolicy(ctx)
+		if !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() {
+			return errors.New(recoveryWarning)
+		}
+		if errors.Is(err, metadata.ErrHistoryLost) && s.process.areTakedownsRecovered.Load() {
+			return nil
+		}
+		return err
+	})
+	return nil
+}
