@@ -63,3 +63,15 @@ func TestSessionDoesNotReportAnOutdatedEnd(t *testing.T) {
 		}
 	})
 }
+
+// The last proof of the end is recent enough for the whole hold, but precedes the request.
+func TestJoinIsRefusedWhileAnEndIsUnconfirmed(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 1)
+		f.endBroadcast()
+		time.Sleep(time.Millisecond)
+		f.isDirectoryDown.Store(true)
+		f.servers["a"].isCutOff.Store(true)
+		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
+	})
+}

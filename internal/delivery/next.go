@@ -86,6 +86,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			if isWithheld {
 				return wait, p.newCreditProblem(newest)
 			}
+			if proven.Ended && p.after == 0 && switchAt.IsZero() { // A 204 would admit the viewer to a stream that is probably offline.
+				return wait, causeStale
+			}
 			return wait, nil
 		}
 		wait.Changed, wait.Deadline = proven.Changed, timing.GetEarlier(wakeAt, holdDeadline)

@@ -66,6 +66,7 @@ func TestStockPlayersContinueAfterTheCrashOfTheirServer(t *testing.T) {
 func TestPlainHLSJSLeavesAPausedServerInTime(t *testing.T) {
 	t.Parallel()
 	const findRequestScript = `performance.getEntriesByType("resource").find((entry) => entry.name.includes(%q))?.startTime`
+	const findBackupRequestScript = `performance.getEntriesByType("resource").find(({name}) => name.includes("media.m3u8") && !name.startsWith(%q))?.startTime ?? 0`
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{})
 	startDemoWithHistory(t, c, "show", 4)
@@ -82,7 +83,7 @@ func TestPlainHLSJSLeavesAPausedServerInTime(t *testing.T) {
 	var leftAtMs float64
 	testwait.WaitUntil(t, 2*progressTimeout, func() error {
 		time.Sleep(100 * time.Millisecond) // Limits the load of polling on the browser.
-		if leftAtMs = runInWindow(player.browserWindow, chromedp.Evaluate[float64](fmt.Sprintf(findRequestScript+" ?? 0", "backup=1"))); leftAtMs == 0 {
+		if leftAtMs = runInWindow(player.browserWindow, chromedp.Evaluate[float64](fmt.Sprintf(findBackupRequestScript, c.GetNode(server).URL+"/"))); leftAtMs == 0 {
 			return fmt.Errorf("hls.js has asked no backup server: %s", player.describeState())
 		}
 		return nil
