@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"math"
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest/ingestpb"
@@ -34,37 +33,24 @@ func (s *stream) startSave(request *Request) {
 	continues := s.tail.BroadcastID == request.BroadcastID && s.tail.Index+1+request.UnusedIndexCount == request.Index && s.tail.Number+1 == number
 	record := metadata.SegmentRecord{
 		Info: segment.Info{
-			Number:             number,
-			PreviousNumber:     s.tail.Number,
-			Discontinuity:      (!continues || request.Run.Discontinuity) && number > 1,
-			DiscontinuityCount: s.tail.DiscontinuityCount,
-			Duration:           request.Duration,
-			ContentType:        request.ContentType,
-			Size:               len(request.Body),
-			Digest:             request.Digest,
+			Number:         number,
+			PreviousNumber: s.tail.Number,
+			Discontinuity:  (!continues || request.Run.Discontinuity) && number > 1,
+			Duration:       request.Duration,
+			ContentType:    request.ContentType,
+			Size:           len(request.Body),
+			Digest:         request.Digest,
 		},
 		Epoch:       s.record.Epoch,
 		BroadcastID: request.BroadcastID,
 		Index:       request.Index,
 		RequestID:   request.ID,
 	}
-	if record.Discontinuity {
-		record.DiscontinuityCount += boundDiscontinuities(number - s.tail.Number)
-	}
 	record.Timeline = s.buildTimeline(record)
+	record.DiscontinuityCount = countDiscontinuities(s.tail.Info, record.Info)
 	s.pending = &unsavedSegment{SegmentRecord: record, body: request.Body}
 	s.announceAssignment(record) // Precedes the write, from which a witness could later restore the segment.
 	s.storeEntry(newEntry(s.node.now, record, false), request.Body)
-}
-
-// boundDiscontinuities returns the most discontinuities that numberCount numbers can have had. Viewers may
-// have received segments above the known tail before a jump, and must not see their counts again. A restore
-// jumps by the clock in microseconds; seconds keep the count within the 32 bits that some players parse.
-func boundDiscontinuities(numberCount uint64) uint64 {
-	if numberCount > math.MaxInt32/2 {
-		return numberCount / uint64(time.Second/time.Microsecond)
-	}
-	return numberCount
 }
 
 // advanceSave continues with the pending segment once it is durable on this server.

@@ -30,6 +30,16 @@ func (s *stream) buildTimeline(next metadata.SegmentRecord) segment.Timeline {
 	}
 }
 
+// countDiscontinuities returns the DiscontinuityCount of next. Viewers may have received segments with the omitted
+// media sequence numbers, and must not see their counts again.
+func countDiscontinuities(previous, next segment.Info) uint64 {
+	if !next.Discontinuity {
+		return previous.DiscontinuityCount
+	}
+	previousSequence := previous.GetMediaSequence()
+	return previous.DiscontinuityCount + max(next.GetMediaSequence(), previousSequence+1) - previousSequence
+}
+
 // computeProgramTime dates next, which arrives at now. Continuous media continues the date of previous. Dates
 // overlap only if those of previous are a window ahead of the clock, as after a step of that clock.
 func computeProgramTime(now time.Time, previous, next segment.Info) time.Time {

@@ -65,3 +65,11 @@ func TestMediaSequenceNumbersOmitTheJumpToANumberFloor(t *testing.T) {
 		}
 	}
 }
+
+// A playlist that lists both segments has one tag between them, and a later playlist must have the same count.
+func TestJumpWithConsecutiveMediaSequenceNumbersIsOneDiscontinuity(t *testing.T) {
+	next := segment.Info{Number: 1e15 + 41, Discontinuity: true, Timeline: segment.Timeline{SequenceOffset: 1e15}}
+	if actual := countDiscontinuities(segment.Info{Number: 40, DiscontinuityCount: 2}, next); actual != 3 {
+		t.Errorf("countDiscontinuities = %d, expected 3", actual)
+	}
+}
