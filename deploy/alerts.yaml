@@ -95,3 +95,17 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is running but out of service."}
+      - alert: BitlarkIngressReachesNoDirectory
+        expr: bitlark_ingress_cluster_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} reaches no directory node, so it refuses new encoders."}
+      - alert: BitlarkIngressDropsEncoders
+        expr: increase(bitlark_ingress_connections_total{result=~"overloaded|unavailable|internal-error"}[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has closed {{ $labels.protocol }} connections as {{ $labels.result }}."}
+      - alert: BitlarkIngressNearlyFull
+        expr: sum without (protocol) (bitlark_ingress_broadcasts) > 0.8 * bitlark_ingress_max_broadcasts
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value }} broadcasts, over 80% of its limit."}

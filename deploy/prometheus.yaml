@@ -9,3 +9,5 @@ scrape_configs:
       - targets: ["HOST_A:8080", "HOST_A:8081", "HOST_A:8082"]
       - targets: ["HOST_B:8080", "HOST_B:8081", "HOST_B:8082"]
       - targets: ["HOST_C:8080", "HOST_C:8081", "HOST_C:8082"]
+      # - targets: ["HOST_A:8090"] # An ingress serves its metrics without TLS.
+      #   labels: {__scheme__: http}

@@ -58,6 +58,7 @@ func printStatusTables(status client.ClusterStatus) error {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\n", node.ID, region.Name, node.State, node.LookupTotal, node.SpillTotal, node.RefusalTotal)
 		}
 	}
+	printIngresses(table, status)
 	if len(status.TopStreams) > 0 {
 		fmt.Fprintln(table, "\nSTREAM\tVIEWERS\tREPLICAS\t"+healthColumns)
 	}
@@ -75,6 +76,16 @@ func printStatusTables(status client.ClusterStatus) error {
 	return table.Flush()
 }
 
+func printIngresses(table io.Writer, status client.ClusterStatus) {
+	header := "\nINGRESS\tREGION\tSTATE\tBROADCASTS\tLIMIT\n"
+	for _, region := range status.Regions {
+		for _, node := range region.Ingresses {
+			fmt.Fprintf(table, "%s%s\t%s\t%s\t%d\t%d\n", header, node.ID, region.Name, node.State, node.BroadcastCount, node.MaxBroadcastCount)
+			header = ""
+		}
+	}
+}
+
 // printWarnings prints each distinct warning once, with its nodes or streams.
 func printWarnings(output io.Writer, status client.ClusterStatus) {
 	idsByWarning := make(map[string][]string)
@@ -88,6 +99,9 @@ func printWarnings(output io.Writer, status client.ClusterStatus) {
 			addWarnings(server.ID, server.Warnings)
 		}
 		for _, node := range region.Directories {
+			addWarnings(node.ID, node.Warnings)
+		}
+		for _, node := range region.Ingresses {
 			addWarnings(node.ID, node.Warnings)
 		}
 	}

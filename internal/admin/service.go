@@ -53,6 +53,8 @@ type Options struct {
 	Node      Node
 	Uploads   *health.Tracker
 	Logger    *slog.Logger
+	// IngressURLs are the base URLs of the ingresses in the region of Self.
+	IngressURLs []string
 }
 
 // Service serves the cluster routes of the admin API on a directory node.

@@ -113,7 +113,10 @@ func listSilentRegions(regions []api.RegionStatus) (names []string) {
 }
 
 func (s *Service) collectOwnRegion(ctx context.Context) regionReport {
+	ingresses := make(chan []api.IngressStatus, 1)
+	go func() { ingresses <- s.pollIngresses(ctx) }()
 	report := regionReport{Status: s.pollMembers(ctx, s.options.Self.Region, nodeTimeout)}
+	report.Status.Ingresses = <-ingresses
 	report.TopStreams = s.options.Directory.ListTopStreams(regionStreamLimit)
 	return report
 }

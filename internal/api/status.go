@@ -54,6 +54,8 @@ type RegionStatus struct {
 	Name        string            `json:"name"`
 	Servers     []ServerStatus    `json:"servers"`
 	Directories []DirectoryStatus `json:"directories"`
+	// Ingresses are those of the directory nodes' setting ingress-urls, in its order.
+	Ingresses []IngressStatus `json:"ingresses,omitempty"`
 }
 
 // ServerStatus is the body of RouteServerStatus and RouteDrainServer. The values of a server that

@@ -65,7 +65,9 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 	r.segmenterError = r.segmenter.WriteFrame(frame)
 	r.frameAt, r.hasFrameSinceLoss = time.Now(), true
 	r.hasNewFrame.Store(true)
-	r.frameTimer.Reset(frameTimeout)
+	if !r.segmenter.IsAwaitingKeyframe() {
+		r.frameTimer.Reset(frameTimeout)
+	}
 	return r.segmenterError
 }
 

@@ -26,6 +26,7 @@ func CutMPEGTS(input io.Reader, targetDuration time.Duration, emitSegment func(S
 	c := &cutter{
 		emitSegment: emitSegment, reportWarning: reportWarning,
 		tables: newProgramTables(), tracks: make(map[uint16]*track), timeline: timeline{targetDuration: targetDuration}, changeOffset: noOffset,
+		losses: lossDetector{counters: make(map[uint16]*continuityCounter)},
 	}
 	for {
 		next, err := reader.readPacket()

@@ -28,6 +28,7 @@ type cutter struct {
 	tracks        map[uint16]*track
 	main          *track // The track whose frames decide the cuts, or nil.
 	timeline      timeline
+	losses        lossDetector
 
 	hasProgram bool
 	early      []byte // The packets before the first PMT.
@@ -57,7 +58,11 @@ func (c *cutter) addPacket(next packet) error {
 	} else if len(c.buffer) > maxSegmentBytes || (c.closed != nil && len(c.closed.Body) > maxSegmentBytes) {
 		return fmt.Errorf("input has no keyframe for %d bytes", maxSegmentBytes)
 	}
-	switch pid := next.getPID(); {
+	pid := next.getPID()
+	if source := c.tracks[pid]; c.hasProgram && pid != nullPID && c.losses.addPacket(next, source != nil && source.kind != kindData) {
+		c.changeOffset = min(c.changeOffset, c.trackEndOffset)
+	}
+	switch {
 	case pid == nullPID:
 	case c.tables.isTablePID(pid):
 		packets, hasChanged := c.tables.addPacket(next)
@@ -134,6 +139,7 @@ func (c *cutter) addTrackPacket(source *track, next packet) error {
 func (c *cutter) addFrame(source *track, started frame) error {
 	// An encoder whose video input has ended sends its last frames only when it exits.
 	isLate := source.clock.hasTimestamp && subtractTimestamps(started.dts, c.timeline.dts) < -maxFrameTicks
+	usualTicks := source.clock.estimateLastTicks()
 	intervalTicks, hasJumped := source.clock.advanceClock(started.dts, started.audioBytes)
 	context := frameContext{reorderTicks: maxReorderTicks, frameTicks: source.clock.estimateLastTicks(), hasNewTracks: c.hasNewTracks}
 	if source != c.main {
@@ -149,7 +155,10 @@ func (c *cutter) addFrame(source *track, started frame) error {
 	} else if source.kind == kindVideo && started.isKeyframe {
 		context.reorderTicks = 0
 	}
-	context.maxGapTicks = c.computeMaxGap()
+	context.maxGapTicks, context.followsLoss = c.computeMaxGap(), c.losses.takeLoss(intervalTicks > usualTicks*3/2)
+	if context.followsLoss {
+		c.reportWarning("input lacks transport packets, so the next segment has a discontinuity")
+	}
 	for _, other := range c.tracks {
 		other.leadTicks = 0
 	}

@@ -32,6 +32,7 @@ type frameContext struct {
 	// frameTicks is the estimated duration of the frame.
 	frameTicks   int64
 	hasNewTracks bool
+	followsLoss  bool
 }
 
 // cut ends a segment before a frame.
@@ -49,7 +50,7 @@ func (t *timeline) addFrame(next frame, context frameContext) (decided cut, isDu
 	elapsed := convertTicks(position-t.startPosition, ClockRate)
 	switch {
 	case !t.hasFrame:
-	case intervalTicks < -context.reorderTicks || intervalTicks > context.maxGapTicks,
+	case context.followsLoss, intervalTicks < -context.reorderTicks || intervalTicks > context.maxGapTicks,
 		next.isKeyframe && context.hasNewTracks && position <= t.lastPosition:
 		decided, isDue = cut{duration: t.estimateDuration(), isDiscontinuity: true}, true
 	// The tolerance keeps a keyframe interval just below the target from doubling the duration.

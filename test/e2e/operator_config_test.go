@@ -139,10 +139,10 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 // every setting.
 func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true})
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true, Ingress: true})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
 	configuration := readRepositoryFile(t, "docs/reference/configuration.md")
-	for _, role := range []string{"server", "directory", "metadata"} {
+	for _, role := range []string{"server", "directory", "metadata", "ingress"} {
 		sample := strings.NewReplacer("THIS_NAME", "a", "/etc/bitlark/cluster-secret", secretPath, "/etc/bitlark/admin-token", secretPath,
 			"# region-map-file: /etc/bitlark", "region-map-file: ../../deploy").Replace(readRepositoryFile(t, "deploy/"+role+".yaml"))
 		if output := c.RunCommand(role, "--check", "--config", writeTestFile(t, filepath.Join(t.TempDir(), "sample.yaml"), sample)); !strings.Contains(output, "id: "+role+"-a") {
@@ -158,7 +158,7 @@ func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
 	startBroadcast(t, c, "chess", broadcastOptions{})
 	startViewer(t, c.DirectoryURLs, "chess", "").waitForMore(t, 2)
 	var exposition string
-	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata) {
+	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata, cluster.RoleIngress) {
 		_, body := fetchURL(t, c.GetNode(id).URL+"/metrics")
 		exposition += body
 	}

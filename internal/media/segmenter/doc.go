@@ -6,7 +6,7 @@
 //
 //   - A part contains only whole frames, and the concatenated parts of a segment are a complete file.
 //   - A segment starts at a keyframe, unless the previous one has reached the size or duration limit.
-//   - Within a period, every frame that the Segmenter receives is written. A loss, a timestamp jump and a change
+//   - Within a period, every frame of its tracks is written. A loss, a timestamp jump and a change
 //     of tracks or formats end the period, and the first part of the next one is marked as a discontinuity.
 //   - The Segmenter reads no clock, so its output depends only on its input.
 package segmenter

@@ -79,8 +79,9 @@ type period struct {
 	main      trackKind
 	offset    time.Duration
 	clocks    [kindCount]trackClock
-	// hasNewAudio is true after audio that the container has no track for. The period ends at the next keyframe.
-	hasNewAudio bool
+	// hasNewAudio is true while the container has no track for the audio, and hasAudioGap after a gap in
+	// only the audio. Either ends the period at the next keyframe.
+	hasNewAudio, hasAudioGap bool
 
 	part                    Part // The flags of the current part.
 	partStart, segmentStart time.Duration
@@ -114,7 +115,7 @@ func (p *period) canContinue(frame elementary.Frame) bool {
 	if kind == kindAudio {
 		return kind == p.main || (!p.hasStopped(kindVideo) && (p.segmentBytes == 0 || p.segmentBytes+estimateSize(frame) <= p.options.MaxSegmentBytes))
 	}
-	return !frame.IsKeyframe || (!p.hasNewAudio && !p.hasStopped(kindAudio))
+	return !frame.IsKeyframe || (!p.hasNewAudio && !p.hasAudioGap && !p.hasStopped(kindAudio))
 }
 
 func (p *period) hasStopped(kind trackKind) bool {
@@ -128,6 +129,9 @@ func (p *period) addFrame(frame elementary.Frame) error {
 		return nil
 	}
 	isFirst := !p.clocks[kind].hasFrame
+	if kind == kindAudio {
+		p.hasNewAudio, p.hasAudioGap = false, p.hasAudioGap || (!isFirst && frame.DTS+p.offset-p.clocks[kind].dts > maxTimestampStep)
+	}
 	dts := p.clocks[kind].advanceClock(frame, frame.DTS+p.offset)
 	frame.DTS, frame.PTS = dts, max(dts+frame.PTS-frame.DTS, 0)
 	if kind == p.main && isFirst {

@@ -11,6 +11,8 @@ import (
 const (
 	// probeDuration is how long one track waits for the other. It delays no segment of 2 s.
 	probeDuration = 1800 * time.Millisecond
+	// interleaveDuration is how long audio of the previous format may follow the keyframe that starts a period.
+	interleaveDuration = 450 * time.Millisecond
 	// maxAudioLead is how much audio before its first keyframe a period keeps. It is also the first output time.
 	maxAudioLead = time.Second
 	// maxProbeFrameCount ends a probe of frames whose timestamps do not advance.
@@ -20,7 +22,7 @@ const (
 // probe collects the first frames of a period, until its tracks are known. Encoders' metadata cannot be trusted for that.
 type probe struct {
 	frames  []elementary.Frame
-	formats [kindCount]*elementary.Format // Of the first of frames of each kind.
+	formats [kindCount]*elementary.Format // Of the first video frame and the latest audio frame.
 	size    int
 	// expectsVideo is true while audio must wait for a keyframe, and waitStart is the first audio since the latest video.
 	expectsVideo bool
@@ -47,7 +49,7 @@ func (p *probe) addFrame(frame elementary.Frame) {
 	for index, unit := range frame.Units {
 		frame.Units[index] = bytes.Clone(unit)
 	}
-	if p.frames, p.size = append(p.frames, frame), p.size+estimateSize(frame); p.formats[kind] == nil {
+	if p.frames, p.size = append(p.frames, frame), p.size+estimateSize(frame); p.formats[kind] == nil || kind == kindAudio {
 		p.formats[kind] = frame.Format
 	}
 }
@@ -68,7 +70,11 @@ func (p *probe) isComplete(maxBytes int) bool {
 	if p.size > maxBytes || len(p.frames) >= maxProbeFrameCount {
 		return true
 	}
-	return p.canStartPeriod() && (!slices.Contains(p.formats[:], nil) || (p.frames[len(p.frames)-1].DTS-p.frames[0].DTS).Abs() >= probeDuration)
+	duration := probeDuration
+	if !slices.Contains(p.formats[:], nil) {
+		duration = interleaveDuration
+	}
+	return p.canStartPeriod() && (p.frames[len(p.frames)-1].DTS-p.getMainFrame().DTS).Abs() >= duration
 }
 
 // getMainFrame returns the first frame of the main track.

@@ -65,6 +65,9 @@ func (s *Segmenter) WriteFrame(frame elementary.Frame) error {
 	return nil
 }
 
+// IsAwaitingKeyframe reports whether WriteFrame discards video.
+func (s *Segmenter) IsAwaitingKeyframe() bool { return s.period == nil && !s.probe.canStartPeriod() }
+
 // MarkLoss completes the current segment. The next one starts at a keyframe, with a discontinuity.
 func (s *Segmenter) MarkLoss() error { return s.Flush() }
 

@@ -5,7 +5,8 @@
  *   replica_count: number, held_stream_count: number, unrepaired_count: number, refusal_total: number, gap_total: number,
  *   failover_total: number, lag_seconds_total: number, delivery_total: number, warnings?: string[]}} ServerStatus
  * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number, warnings?: string[]}} DirectoryStatus
- * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[]}} RegionStatus
+ * @typedef {{id: string, state: string, broadcast_count: number, warnings?: string[]}} IngressStatus
+ * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[], ingresses?: IngressStatus[]}} RegionStatus
  * @typedef {{stream: string, viewer_count: number, replica_count: number, live?: boolean}} StreamAudience
  * @typedef {{name: string, dropped_upload_count: number, rejected_upload_count: number}} StreamCondition
  * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[], live_stream_count: number,

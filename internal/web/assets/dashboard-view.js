@@ -165,13 +165,14 @@ function formatServerCounts(server) {
  * @param {string} selectedServer The ID of the server whose counts are shown.
  */
 export function createRegion(region, placement, filter, selectedServer) {
-  const { servers, directories } = region;
+  const { servers, directories, ingresses = [] } = region;
   const matches = servers.map((server) => describeServer(server, placement)).filter(({ server, role }) => `${server.id} ${server.state} ${role}`.toLowerCase().includes(filter));
   if (matches.length > MAX_LABELLED_SERVERS) {
     matches.sort((first, second) => first.rank - second.rank);
   }
   const labelled = matches.splice(0, filter ? Infinity : MAX_LABELLED_SERVERS);
   const missing = directories.filter((node) => !isAnswering(node));
+  const ingressSummary = `${ingresses.filter(isAnswering).length} of ${ingresses.length} ingresses up, ${formatQuantity(sumValues(ingresses, (node) => node.broadcast_count), "encoders")}`;
   return createElement("div", "panel",
     createElement("div", "axis",
       createElement("h2", "", region.name),
@@ -180,5 +181,6 @@ export function createRegion(region, placement, filter, selectedServer) {
     createElement("div", "servers compact", ...matches.map(createServer)),
     ...servers.filter(({ id }) => id === selectedServer).map((server) => createElement("p", "server-counts", formatServerCounts(server))),
     createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
+    ...(ingresses.length > 0 ? [createElement("p", "detail", ingressSummary)] : []),
     ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));
 }

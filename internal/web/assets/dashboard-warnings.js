@@ -15,14 +15,14 @@ export function listWarnings(status) {
   const namesByWarning = new Map();
   /** @type {(name: string, warning: string) => unknown} */
   const addWarning = (name, warning) => namesByWarning.get(warning)?.push(name) ?? namesByWarning.set(warning, [name]);
-  for (const { name, servers, directories } of status.regions) {
+  for (const { name, servers, directories, ingresses = [] } of status.regions) {
     if (!directories.some(isAnswering)) {
       addWarning(name, "no directory node answers, so the stream counts omit the region");
     }
     if (!servers.some(admitsViewers)) {
       addWarning(name, "no server admits viewers");
     }
-    for (const node of [...directories, ...servers]) {
+    for (const node of [...directories, ...servers, ...ingresses]) {
       if (node.state !== "serving") {
         addWarning(node.id, node.state);
       }

@@ -1,0 +1,22 @@
+package media_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/media"
+)
+
+func TestCutterMarksLostPackets(t *testing.T) {
+	const datagramSize = 7 * packetSize
+	input := encodeMPEGTS(t, 12)
+	for start := 10 * datagramSize; start < len(input)/2; start += datagramSize {
+		for _, size := range []int{datagramSize, 30 * datagramSize} {
+			segments, err := cutSegments(slices.Concat(input[:start], input[start+size:]), 2*time.Second)
+			if err != nil || !slices.ContainsFunc(segments, func(segment media.Segment) bool { return segment.Discontinuity }) {
+				t.Errorf("the loss of %d bytes at offset %d gives no discontinuity, error %v", size, start, err)
+			}
+		}
+	}
+}
