@@ -30,7 +30,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		// Other attempts are canceled now, but the body of one may complete first. It then ends the round.
 		v.responseMu.Lock()
 		if err = cmp.Or(err, current.request.Context().Err()); err == nil && hasBody {
-			current.body = bodyReader{attempt: current, content: response.Body}
+			current.body = bodyReader{attempt: current, content: response.Body, contentLength: response.ContentLength}
 			delivery, err = readDelivery(response, &current.body)
 		}
 	})
@@ -64,12 +64,18 @@ func parseBodyDeadline(now time.Duration, header http.Header) time.Duration {
 type bodyReader struct {
 	attempt *attempt
 	content io.Reader
+	// contentLength is -1 if unknown.
+	contentLength int64
 
 	firstReadAt               time.Duration
 	firstByteCount, byteCount int
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
+	// The first read is not timed. If it took most of a buffered body, a transport that delays reads would seem fast.
+	if limit := r.contentLength / 2; r.byteCount == 0 && limit > 0 {
+		buffer = buffer[:min(int64(len(buffer)), limit)]
+	}
 	length, err := r.content.Read(buffer)
 	if length > 0 {
 		r.attempt.recordEvent(func(now time.Duration, id retry.AttemptID) {
