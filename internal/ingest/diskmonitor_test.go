@@ -87,3 +87,29 @@ func expectNamedDiskFault(t *testing.T, fault string, cause error, savedCount, w
 	}
 	c.servers[0].expectWindow(t, savedCount)
 }
+
+func TestReadFaultIsNamedUntilReadsSucceed(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 2)
+		owner, backup := c.getHolders()
+		owner.disk.SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				return syscall.EIO
+			}
+			return nil
+		})
+		owner.expectWindow(t, 2) // The backup supplies the segments.
+		for second := range 120 {
+			if actual, expected := owner.GetDiskFault(), "fails reads (input/output error)"; actual != expected || backup.GetDiskFault() != "" {
+				t.Fatalf("faults after %d s = %q and %q, expected only %q at the owner", second, actual, backup.GetDiskFault(), expected)
+			}
+			time.Sleep(time.Second)
+		}
+		owner.failOperations()
+		time.Sleep(31 * time.Second)
+		if actual := owner.GetDiskFault(); actual != "" {
+			t.Errorf("fault of a working disk = %q, expected none", actual)
+		}
+	})
+}
