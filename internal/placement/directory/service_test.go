@@ -240,6 +240,7 @@ func TestSlowFetchesDoNotBlockUploads(t *testing.T) {
 func TestAdminCallsAStreamOfflineOnlyIfEtcdConfirmsIt(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		const streamsURL = eastURL + "/v1/admin/streams/"
+		synctest.Wait() // Unlike the real WaitForStreamWatch, the fake does not wait for the start of the watch.
 		f.metadata.setStream("ended", false)
 		f.sendRequest(http.MethodGet, streamsURL+"ended", adminToken, "", http.StatusOK)
 		f.metadata.stopEtcd()
