@@ -39,7 +39,7 @@ func readRegion[Result any](ctx context.Context, transport http.RoundTripper, ro
 	directories := slices.DeleteFunc(cluster.RankMembers(region, roster.ListMembers(cluster.RoleDirectory, region)),
 		func(member cluster.Member) bool { return !member.Live })
 	directories = directories[:min(len(directories), maxRegionAttempts)]
-	answers, failures := make(chan Result, len(directories)), make(chan error, len(directories))
+	answers, failures := make(chan Result, len(directories)), make(chan struct{}, len(directories))
 	pollOnce := sync.OnceValue(func() Result { return pollMembers(ctx) })
 	hedgeTimer, pollTimer := time.After(regionHedgeDelay), time.After(regionReadTimeout-distantCallTime)
 	for startedCount, failedCount := 0, 0; failedCount < len(directories); {
@@ -48,7 +48,7 @@ func readRegion[Result any](ctx context.Context, transport http.RoundTripper, ro
 			startedCount++
 			calls.Go(func() {
 				if answer, err := callNode[Result](ctx, transport, http.MethodGet, id, path); err != nil {
-					failures <- err
+					failures <- struct{}{}
 				} else {
 					answers <- answer
 				}
