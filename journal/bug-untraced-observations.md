@@ -65,8 +65,12 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | New viewers were admitted while admitted ones got `stale-replica`, after a holder's restart in a fence | Once at 557202e |
 | A server that has a lease but is unreachable can keep another `recovering`; SIGTERM counts recovering servers as remaining | By reading, at 95dc4c0 |
 | `TestOverloadStartsNoTakeoverStorm` failed with 4 of 400 seeds. CI's 20 pass | Before c95e84a |
-| For up to 3.8 s after a partition, the list had the last known streams, without a live one and without a mark | 4 of 10 partitions at 8c6f5ed. `listStreams` ignores a failed wait for etcd |
-| 24 of 720 entry lists of a full fleet named one region | Without faults, at 8c6f5ed |
+| For up to 3.8 s after a partition, the list had the last known streams, without a live one and without a mark | 4 of 10 partitions at 8c6f5ed. `listStreams` ignored a failed wait for etcd. [Reproduced and fixed](bug-admin-reads-in-a-partition.md) |
+| 24 of 720 entry lists of a full fleet named one region | Without faults, at 8c6f5ed. [Reproduced and fixed](leads-of-61c0118.md) |
+| While a region was cut off, the status took up to 4.6 s and the list 3.2 s | At 61c0118. [Reproduced and fixed](bug-admin-reads-in-a-partition.md#timeouts-added-up) |
+| Eight joins, 0.8 s apart, made four or five replicas | 3 of 4 runs at 61c0118. [Reproduced, and intended](leads-of-61c0118.md) |
+| A Go viewer that read at 95% of the bitrate got segments after 6.25 s | At 61c0118, on a fast link. [Reproduced and fixed](leads-of-61c0118.md) for a transport that delays reads |
+| An HLS viewer got segments after 6.2 to 6.4 s, for 50 s after a pause of the owner | A full fleet at 61c0118. [Reproduced, and open](leads-of-61c0118.md) |
 | A nearly idle fleet answered `no-capacity` just after a restore; some uploads got 503 after 6.5 s | Seed 5602, and others, at 8c6f5ed |
 | A recovering server refuses other servers' reads, which may delay a repair | By reading, at 8c6f5ed |
 | Three joins got `stale-replica` while all directory nodes were paused | [Traced and fixed](bug-replica-start-and-copy-limits.md) |
