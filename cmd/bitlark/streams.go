@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"bitlark.example/bitlark/client"
@@ -56,7 +58,21 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 	for _, stream := range streams {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", stream.Name, stream.ViewerCount, formatHealth(stream.Live, stream.StreamHealth))
 	}
+	if c.Stream != "" && streams[0].Media != nil {
+		printMedia(table, *streams[0].Media)
+	}
 	return table.Flush()
+}
+
+func printMedia(output io.Writer, media api.MediaHealth) {
+	fmt.Fprintf(output, "\nMedia: %s", strings.Join(media.Codecs, ", "))
+	if media.Width > 0 {
+		fmt.Fprintf(output, ", %dx%d, %v frames/s, a keyframe every %v s", media.Width, media.Height, media.FrameRate, media.KeyframeIntervalSeconds)
+	}
+	fmt.Fprintln(output)
+	for _, warning := range media.Warnings {
+		fmt.Fprintln(output, "Warning:", warning)
+	}
 }
 
 func formatHealth(isLive bool, health api.StreamHealth) string {

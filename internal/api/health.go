@@ -44,8 +44,9 @@ type StreamCondition struct {
 type StreamHealth struct {
 	DeclaredBitrateBps int64 `json:"declared_bitrate_bps"`
 	// BitrateBps is measured over the latest segments.
-	BitrateBps         int64    `json:"bitrate_bps"`
-	LastSaveAgeSeconds *float64 `json:"last_save_age_seconds,omitempty"`
+	BitrateBps         int64        `json:"bitrate_bps"`
+	LastSaveAgeSeconds *float64     `json:"last_save_age_seconds,omitempty"`
+	Media              *MediaHealth `json:"media,omitempty"`
 	// DroppedUploadCount counts the indexes that a later saved upload has passed over.
 	DroppedUploadCount uint64 `json:"dropped_upload_count"`
 	// RejectedUploadCount counts error responses, also those whose retry has succeeded.

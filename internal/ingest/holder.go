@@ -93,6 +93,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *ingestpb.SubmitR
 				s.options.Uploads.RecordBroadcastStart(request.Stream, saved)
 			}
 			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail, queued.UnusedIndexCount)
+			s.options.Uploads.RecordMedia(request.Stream, queued.Body, queued.Duration)
 		}
 		return &ingestpb.SubmitResponse{
 			Route:      ingestpb.EncodeRoute(outcome.Record),

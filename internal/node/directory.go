@@ -67,7 +67,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 
 	adminService := admin.New(admin.Options{
 		Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m,
-		Uploads: m.uploads, Logger: m.Logger,
+		Uploads: m.uploads, IngressURLs: settings.IngressURLs, Logger: m.Logger,
 	})
 	mountRoutes(mux, adminService.RegisterRoutes, map[access.Class][]string{access.ClassAdmin: {
 		api.RouteClusterStatus, api.RouteServerStatus, api.RouteDrainServer, api.RouteRemoveNode, api.RouteListStreams, api.RouteStreamHealth, api.RouteAnnounceRaid, api.RouteCancelRaid, api.RouteTakeDown,

@@ -57,6 +57,7 @@ func (e *entry) describeHealth(now time.Time) (health api.StreamHealth) {
 	getAge := func(at time.Time) float64 { return float64(now.Sub(at).Milliseconds()) / 1000 }
 	if !e.savedAt.IsZero() {
 		health.BitrateBps, health.LastSaveAgeSeconds = int64(math.Round(e.recentBits/e.recentSeconds)), new(getAge(e.savedAt))
+		health.Media = e.media
 	}
 	for _, bucket := range e.failures {
 		health.DroppedUploadCount += bucket.droppedCount
@@ -75,6 +76,7 @@ func (r Reports) MergeReports(others Reports) {
 		merged := r[stream]
 		if age := other.LastSaveAgeSeconds; age != nil && (merged.LastSaveAgeSeconds == nil || *age < *merged.LastSaveAgeSeconds) {
 			merged.LastSaveAgeSeconds, merged.BitrateBps, merged.OverdueOwner = age, other.BitrateBps, other.OverdueOwner
+			merged.Media = other.Media
 		}
 		if rejection := other.LastRejection; rejection != nil && (merged.LastRejection == nil || rejection.AgeSeconds < merged.LastRejection.AgeSeconds) {
 			merged.LastRejection = rejection

@@ -48,6 +48,7 @@ type Tracker struct {
 
 type entry struct {
 	newest metadata.SegmentRecord
+	media  *api.MediaHealth // Immutable.
 	// tookOverAt is the latest save that has followed one of another server.
 	tookOverAt                time.Time
 	savedAt                   time.Time

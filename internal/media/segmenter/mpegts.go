@@ -29,7 +29,10 @@ func convertCodec(codec codecs.Codec) tscodecs.Codec {
 	case *codecs.MPEG4Audio:
 		return &tscodecs.MPEG4Audio{Config: codec.Config}
 	case *codecs.MPEG1Audio:
-		return &tscodecs.MPEG1Audio{}
+		const minMPEG1SampleRate = 32000 // The writer refuses the lower rates of MPEG-2.
+		if codec.SampleRate >= minMPEG1SampleRate {
+			return &tscodecs.MPEG1Audio{}
+		}
 	case *codecs.AC3:
 		return &tscodecs.AC3{SampleRate: codec.SampleRate, ChannelCount: codec.ChannelCount}
 	}

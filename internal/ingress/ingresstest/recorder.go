@@ -1,0 +1,51 @@
+// Package ingresstest records the output of a protocol in tests.
+package ingresstest
+
+import (
+	"bytes"
+	"time"
+
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/media/segmenter"
+)
+
+// Recorder is an ingress.Sink that cuts its frames as an ingress does.
+type Recorder struct {
+	*segmenter.Segmenter
+	// VideoFrames are the concatenated units of each video frame.
+	VideoFrames        []string
+	Segments           []media.Segment
+	DiscontinuityCount int
+	BitrateBps         int64
+}
+
+// NewRecorder returns a Recorder of segments of 2 s and at most 1 MiB.
+func NewRecorder() *Recorder {
+	r := new(Recorder)
+	var current media.Segment
+	r.Segmenter = segmenter.New(segmenter.Options{
+		SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 1 << 20,
+		EmitPart: func(part segmenter.Part) error {
+			if current.Body, current.Duration = append(current.Body, part.Body...), current.Duration+part.Duration; part.Discontinuity {
+				current.Discontinuity, r.DiscontinuityCount = true, r.DiscontinuityCount+1
+			}
+			if part.IsLast {
+				r.Segments, current = append(r.Segments, current), media.Segment{}
+			}
+			return nil
+		},
+	})
+	return r
+}
+
+// WriteFrame implements ingress.Sink.
+func (r *Recorder) WriteFrame(frame elementary.Frame) error {
+	if frame.Format.Codec.IsVideo() {
+		r.VideoFrames = append(r.VideoFrames, string(bytes.Join(frame.Units, nil)))
+	}
+	return r.Segmenter.WriteFrame(frame)
+}
+
+// DeclareBitrate implements ingress.Sink.
+func (r *Recorder) DeclareBitrate(bitrateBps int64) { r.BitrateBps = bitrateBps }

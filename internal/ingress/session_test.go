@@ -1,0 +1,107 @@
+package ingress
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// failingCluster opens broadcasts, and saves no segment.
+type failingCluster struct{}
+
+func (failingCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.Contains(request.URL.Path, "/segments/") {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return &http.Response{StatusCode: http.StatusOK, Request: request, Body: io.NopCloser(strings.NewReader(`{"max_bitrate_bps": 10000000}`))}, nil
+}
+
+type fakeConnection struct {
+	behavior string
+	closed   context.Context
+	cancel   context.CancelFunc
+}
+
+func (c *fakeConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv6loopback} }
+func (c *fakeConnection) Reject(error)         {}
+func (c *fakeConnection) Close() error         { c.cancel(); return nil }
+
+func (c *fakeConnection) ReadStreamKey() (string, error) {
+	if c.behavior == "no key" {
+		<-c.closed.Done()
+	}
+	return "show.KEY", c.closed.Err()
+}
+
+func (c *fakeConnection) ReceiveMedia(sink Sink) (err error) {
+	if c.behavior == "panic" {
+		panic("parser defect")
+	}
+	var parser elementary.OpusParser
+	for start := time.Now(); err == nil && timing.SleepFor(c.closed, 20*time.Millisecond); {
+		if c.behavior == "no save" {
+			err = parser.ParsePayload(elementary.Payload{Data: []byte{0xFC}, PTS: time.Since(start)}, sink)
+		}
+	}
+	return io.EOF
+}
+
+func TestSessionEndsInBoundedTime(t *testing.T) {
+	for behavior, expected := range map[string]struct {
+		result   string
+		duration time.Duration
+	}{
+		"no key": {"timeout", 10 * time.Second}, "no frame": {"timeout", 15 * time.Second},
+		"no save": {resultUnavailable, 17 * time.Second}, "panic": {resultInternalError, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := NewService(Options{
+				DirectoryURLs: []string{"http://directory.invalid"}, Transport: failingCluster{}, SegmentDuration: 2 * time.Second, MaxSegmentBytes: 1 << 20,
+				MaxBroadcastCount: 1, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+			})
+			connection, start := &fakeConnection{behavior: behavior}, time.Now()
+			connection.closed, connection.cancel = context.WithCancel(t.Context())
+			service.ServeConnection(t.Context(), "fake", connection)
+			if count := testutil.ToFloat64(service.metrics.connections.WithLabelValues("fake", expected.result)); count != 1 || time.Since(start).Round(time.Second) != expected.duration {
+				t.Errorf("%s: %v results after %v, expected one of %+v", behavior, count, time.Since(start), expected)
+			}
+		})
+	}
+}
+
+func TestHandshakesAreBoundedForEachAddressAndInAll(t *testing.T) {
+	var limits admission
+	refusedCount, canceledCount := 0, 0
+	for index := range 17 * (maxHandshakesPerAddress + 1) {
+		remote := &net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(index/(maxHandshakesPerAddress+1)))}
+		if _, err := limits.addHandshake(remote, func(error) { canceledCount++ }); err != nil {
+			refusedCount++
+		}
+	}
+	if refusedCount != 17 || canceledCount != maxHandshakesPerAddress {
+		t.Errorf("%d refused and %d canceled, expected 17 and %d", refusedCount, canceledCount, maxHandshakesPerAddress)
+	}
+}
+
+func TestBitrateFollowsMetadataAndRisesWithTheInput(t *testing.T) {
+	var estimator bitrateEstimator
+	estimator.declareBitrate(2e6)
+	if actual := estimator.addSegment(600e3, 2*time.Second); actual != 2.2e6 {
+		t.Errorf("bitrate after an initial burst = %d, expected 110%% of the metadata", actual)
+	}
+	if actual := estimator.addSegment(4e6, 8*time.Second); actual != 4.4e6 {
+		t.Errorf("bitrate after 8 s at 4 Mbit/s = %d, expected 110%% of that", actual)
+	}
+}
