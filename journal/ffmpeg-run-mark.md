@@ -43,3 +43,4 @@ and a server that has seen two playlists of a run saves no unlisted file. Playli
 Both use real owners in virtual time. They replace the tests of the heuristics, which used a fake owner and mostly unnamed runs.
 `TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause` runs 21 sets of muxer options. The reproductions of F205, F301 and F302 got run names in their URLs, and are otherwise unchanged.
 
+The receiving side has 2,394 fewer lines and 2,616 fewer lines of tests. The owner has about 170 more.

@@ -225,7 +225,11 @@ func TestFFmpegFileSequences(t *testing.T) {
 			}
 			c.putFile(0, "1/v12.ts", "12")
 		}, "00 01", "second variant"},
-		"encrypted file without a playlist": {func(c *hlsCluster) { c.putFile(0, "1/index0.ts", strings.Repeat("x", 192)) }, "end", "encrypted"},
+		"encrypted file without a playlist": {func(c *hlsCluster) {
+			ciphertext := make([]byte, 192)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(ciphertext)
+			c.putFile(0, "1/index0.ts", string(ciphertext))
+		}, "end", "encrypted"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHLSCluster(t, func(c *hlsCluster) {

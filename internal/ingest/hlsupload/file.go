@@ -58,7 +58,7 @@ func newFile(name string, upload ingest.Upload) (*file, error) {
 	f := &file{fileName: parseFileName(name), upload: upload}
 	switch section, fragments, isMP4 := media.SplitMP4(upload.Body); {
 	case len(upload.Body) == 0:
-		return nil, api.NewInvalidRequest("file %.60q is empty", name)
+		return nil, api.NewInvalidRequest("file %.60q is empty, as with -hls_flags single_file; %s", name, byteRangeCause)
 	case f.pattern == "":
 		return nil, api.NewInvalidRequest("file name is %.60q, expected one that ends in a rising number, such as index7.ts; remove -hls_flags single_file", name)
 	case isMP4:
@@ -68,11 +68,18 @@ func newFile(name string, upload ingest.Upload) (*file, error) {
 		return nil, api.NewInvalidRequest("file %.60q is not fragmented MP4", name)
 	default:
 		f.upload.ContentType, f.isFirst = media.ContentTypeMPEGTS, f.index == 0
-		if f.timing, _ = media.MeasureMPEGTS(upload.Body); len(upload.Body)%aes.BlockSize == 0 && !media.IsMPEGTS(upload.Body) {
+		if f.timing, _ = media.MeasureMPEGTS(upload.Body); isCiphertext(upload.Body) {
 			return nil, api.NewInvalidRequest("file %.60q is not MPEG-TS: %s", name, encryptionCause)
 		}
 	}
 	return f, nil
+}
+
+// isCiphertext recognizes an encrypted file whose playlist is lost. One encrypted packet has about 135 distinct byte values.
+func isCiphertext(body []byte) bool {
+	const encryptedPacketSize, minValueCount = 192, 96
+	return len(body) >= encryptedPacketSize && len(body)%aes.BlockSize == 0 && !media.IsMPEGTS(body) &&
+		len(slices.Compact(slices.Sorted(slices.Values(body[:encryptedPacketSize])))) >= minValueCount
 }
 
 func (f *file) needsSection() bool {
