@@ -47,7 +47,8 @@ func TestEntryDescribesTheMediaWithoutAListing(t *testing.T) {
 		expected string
 	}{
 		{video, 8e6, `:BANDWIDTH=8800000,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=256x144,PATHWAY-ID`},
-		{[]byte("opaque"), 1e6, ":BANDWIDTH=6000000,PATHWAY-ID"},
+		{[]byte("opaque"), 1e6, ":BANDWIDTH=1250000,PATHWAY-ID"},
+		{[]byte("stored without a timeline"), 0, ":BANDWIDTH=6000000,PATHWAY-ID"},
 	} {
 		f := newFixture(t)
 		f.saveSegments(3, func(next *segment.Segment) { next.Body, next.PeakBitrateBps = testCase.body, testCase.peakBps })

@@ -9,8 +9,11 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// bandwidthMarginPercent covers future segments, which the measured peak cannot include.
-const bandwidthMarginPercent = 10
+// BANDWIDTH exceeds the measured peak by a margin for future segments. The declared bitrate selects it within these bounds.
+const (
+	minBandwidthPercent = 110
+	maxBandwidthPercent = 125
+)
 
 // formatVariantAttributes returns BANDWIDTH, CODECS and RESOLUTION for a session that starts with infos. It omits an
 // attribute that the newest segment of snapshot does not determine.
@@ -19,13 +22,16 @@ func (c *catalog) formatVariantAttributes(stream string, snapshot *replica.Snaps
 	for _, info := range infos {
 		peakBps = max(peakBps, info.PeakBitrateBps)
 	}
-	attributes := fmt.Sprintf("BANDWIDTH=%d", max(snapshot.Location.BitrateBps, peakBps+peakBps*bandwidthMarginPercent/100))
+	bandwidthBps := snapshot.Location.BitrateBps
+	if peakBps > 0 {
+		bandwidthBps = min(max(bandwidthBps, peakBps*minBandwidthPercent/100), peakBps*maxBandwidthPercent/100)
+	}
 	c.mu.Lock()
 	index := c.useIndex(stream)
 	index.addSnapshot(snapshot)
 	inspectNewest := index.inspectNewest
 	c.mu.Unlock()
-	return attributes + formatMediaAttributes(inspectNewest())
+	return fmt.Sprintf("BANDWIDTH=%d%s", bandwidthBps, formatMediaAttributes(inspectNewest()))
 }
 
 func formatMediaAttributes(format media.Format) (attributes string) {
