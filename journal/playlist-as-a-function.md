@@ -69,6 +69,11 @@ It gets 503 after three target durations. hls.js then repeats the request withou
 
 The watch page and the lab's player notice a hung server by 2.5 s of silence, which a standard reload now exceeds. They send `poll_msn`, which has the former meaning.
 
+## Dates stopped Chromium's own player
+
+`TestPlayersContinueThroughFaults` failed at the broadcaster's restart with "Parsed buffers not in DTS sequence". Chromium's `segment_stream.cc` continues after a reload at the segment whose
+date is nearest to its position, within 1 s. A last segment of under 1 s, as an interrupted encoder writes it, therefore matches again. No true date avoids that, so this player gets no dates.
+
 ## Codecs
 
 The server that admits a viewer reads the newest segment's headers, once for each segment: 42 µs for 1.5 MB. Storing the result at the owner would cost every stream that time, watched or not.

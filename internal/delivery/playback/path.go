@@ -37,8 +37,8 @@ type sessionPath struct {
 	targetDuration time.Duration
 	// startNumber is the oldest segment of a rewind session at its entry, from the query, or 0 if that is unknown.
 	startNumber uint64
-	// skipsBacklog is true for a player that keeps only chromiumQueueLength new segments of a reload, by the request's headers.
-	skipsBacklog bool
+	// isChromium is true for Chromium's own player, by the request's headers.
+	isChromium bool
 }
 
 // getStartNumber returns the oldest segment that counts for the session's target duration. With 0, all count.
@@ -72,7 +72,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
 	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
-	path.startNumber, path.skipsBacklog = parseStartNumber(request.URL), isChromiumPlayer(request)
+	path.startNumber, path.isChromium = parseStartNumber(request.URL), isChromiumPlayer(request)
 	return path, claims, nil
 }
 

@@ -66,7 +66,10 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		listed.infos = infos[start:]
 	}
 	skips := previous.skips
-	if path.skipsBacklog && !isMP4(newest.Info) { // Chromium closes a gap in fMP4 timestamps by itself.
+	if path.isChromium {
+		removeProgramTimes(listed.infos)
+	}
+	if path.isChromium && !isMP4(newest.Info) { // Chromium closes a gap in fMP4 timestamps by itself.
 		skips.addTag(listed.infos, previous.lastNumber)
 		skips.applyTags(listed.infos)
 	}

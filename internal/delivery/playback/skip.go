@@ -17,6 +17,14 @@ func isChromiumPlayer(request *http.Request) bool {
 	return request.Header.Get("Range") != "" && strings.Contains(request.UserAgent(), "Chrome/")
 }
 
+// removeProgramTimes is for Chromium's own player. After a reload it continues at any segment whose date is within
+// 1 s of its position, so it repeats a last segment of under 1 s, and fails.
+func removeProgramTimes(infos []segment.Info) {
+	for index := range infos {
+		infos[index].ProgramTimeNanos = 0
+	}
+}
+
 // skipTags are the EXT-X-DISCONTINUITY tags of one session at the segments to which its player has skipped.
 type skipTags struct {
 	// numbers are the tagged segments that the playlist still lists, ascending.

@@ -1,6 +1,8 @@
 package playback
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -64,5 +66,10 @@ func TestPlaylistDatesTheSegmentsThatHaveAProgramTime(t *testing.T) {
 	f.saveSegments(1, func(next *segment.Segment) { next.ProgramTimeNanos = expected.UnixNano() })
 	if listed := f.expectListed(t, f.buildPath(1, playlistFile), 1, 2).Segments; listed[0].DateTime != nil || !listed[1].DateTime.Equal(expected) {
 		t.Errorf("dates = %v and %v, expected none and %v", listed[0].DateTime, listed[1].DateTime, expected)
+	}
+	request, response := httptest.NewRequest(http.MethodGet, f.buildPath(1, playlistFile), nil), httptest.NewRecorder()
+	request.Header = http.Header{"Range": {"bytes=0-"}, "User-Agent": {"Chrome/156"}}
+	if f.mux.ServeHTTP(response, request); response.Code != http.StatusOK || strings.Contains(response.Body.String(), "DATE-TIME") {
+		t.Errorf("Chromium's own player got %d %q, expected a playlist without dates", response.Code, response.Body)
 	}
 }
