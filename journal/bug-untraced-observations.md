@@ -35,8 +35,8 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A metadata node exited with 1 after SIGTERM | Once. [Reproduced and fixed](bug-metadata-exit-status.md) |
 | Five running broadcasts got `broadcast-interrupted` for 30 s, although all servers ran | Once in 49 runs, after a cut, a power failure and one empty disk |
 | Unnamed ffmpeg runs lost files and got wrong sections while saves took 7 to 40 s | Five overloaded runs, four with pauses, at 0ee05e0 and later. Not repeated on idle cores |
-| A viewer's 410 and `EXT-X-ENDLIST` do not wait until both holders have stored the end | By reading, at 8cc9ea1. The tag now [comes at least 5 s after the end](bug-endlist-at-restart.md), and holders write their state every 0.5 s. The 410 still does not wait |
-| A join got 204 three seconds after the broadcast's end; four late HLS joiners got raid headers | Two runs with faults at 0ee05e0 |
+| A viewer's 410 and `EXT-X-ENDLIST` do not wait until both holders have stored the end | By reading, at 8cc9ea1. The tag now [comes at least 5 s after the end](bug-endlist-at-restart.md), and holders write their state every 0.5 s. The 410 does not wait, and [is no wrong answer](playlist-as-a-function.md#two-leads) |
+| A join got 204 three seconds after the broadcast's end; four late HLS joiners got raid headers | Two runs with faults at 0ee05e0. The 204 is [reproduced and fixed](playlist-as-a-function.md#two-leads) |
 | Viewers skipped a fresh backlog, with a marker, while a region was down; 16 deliveries to stock viewers were late | Runs with overlapping faults at 0ee05e0 |
 | Writes to etcd resumed after 4.4 to 6.6 s when one member paused while another started | 3 of 8 trials at 0ee05e0, without a control |
 | Paused nodes caused chains of 6 to 8 redirects | Random operator actions at 0ee05e0 and 6c5f43a. The nine that were traced ended in 503 |
