@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // The paused servers miss the takedown as partitioned ones would.
@@ -54,4 +56,42 @@ func TestRevocationsAreConfirmedAfterACrashOfBothHolders(t *testing.T) {
 			t.Logf("The %s was confirmed after %v.", name, time.Since(killedAt))
 		})
 	}
+}
+
+// One holder is partitioned during the takedown. The other stops together with etcd, which loses its data.
+func TestRunningServerServesNoMissedTakedownAfterALossOfEtcd(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2})
+	outdated, informed := c.GetNode("server-0-0"), "server-0-1"
+	peerAddress, etcdAddress, etcdTarget := c.AllocateAddress(), c.AllocateAddress(), strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://")
+	cutPeerLink, cutEtcdLink := startSeverableProxy(t, peerAddress, c.GetFlag(outdated.ID, "peer-address")), startSeverableProxy(t, etcdAddress, etcdTarget)
+	c.KillNode(outdated.ID)
+	c.SetFlags(outdated.ID, "--peer-address="+peerAddress, "--etcd-endpoints=https://"+etcdAddress)
+	c.RestartNodes(outdated.ID)
+	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "first", 0)
+	segmentURL := outdated.URL + "/v1/streams/show/segments/1"
+	waitForSuccess(t, segmentURL)
+
+	c.SignalNode(outdated.ID, syscall.SIGSTOP)
+	cutPeerLink()
+	cutEtcdLink()
+	c.RunCommand("takedown", "show")
+	confirmedAt := time.Now()
+	c.KillNode(informed)
+	c.KillNode(etcdID)
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	startSeverableProxy(t, etcdAddress, etcdTarget)
+	c.SignalNode(outdated.ID, syscall.SIGCONT)
+	waitForHistoryLostGaugeOf(t, c, []string{outdated.ID}, 1)
+	time.Sleep(time.Until(confirmedAt.Add(timeouts.FreshnessBound)))
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		for range 4 {
+			if status, body, _ := requestStatus(t.Context(), http.MethodGet, segmentURL, "", nil); status != http.StatusServiceUnavailable && status != http.StatusGone {
+				t.Fatalf("segment 1 = %d %s, expected 503 or 410", status, body)
+			}
+		}
+	})
+	c.RestartNodes(informed)
+	waitForStatus(t, http.StatusGone, http.MethodGet, segmentURL, "", "")
 }
