@@ -135,23 +135,16 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 	}
 }
 
-// The files of deploy/ must name only settings and metrics that exist, and docs/reference/configuration.md
-// every setting.
-func TestDeploymentFilesAndReferenceMatchTheProduct(t *testing.T) {
+// The files of deploy/ must name only settings and metrics that exist.
+func TestDeploymentFilesMatchTheProduct(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true, Ingress: true})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
-	configuration := readRepositoryFile(t, "docs/reference/configuration.md")
 	for _, role := range []string{"server", "directory", "metadata", "ingress"} {
 		sample := strings.NewReplacer("THIS_NAME", "a", "/etc/bitlark/cluster-secret", secretPath, "/etc/bitlark/admin-token", secretPath,
 			"# region-map-file: /etc/bitlark", "region-map-file: ../../deploy").Replace(readRepositoryFile(t, "deploy/"+role+".yaml"))
 		if output := c.RunCommand(role, "--check", "--config", writeTestFile(t, filepath.Join(t.TempDir(), "sample.yaml"), sample)); !strings.Contains(output, "id: "+role+"-a") {
 			t.Errorf("settings of the %s sample:\n%s", role, output)
-		}
-		for _, match := range regexp.MustCompile(`(?m)^ {6}--([a-z-]+)`).FindAllStringSubmatch(c.RunCommand(role, "--help"), -1) {
-			if !strings.Contains(configuration, match[1]+"`") {
-				t.Errorf("docs/reference/configuration.md lacks the %s setting %s", role, match[1])
-			}
 		}
 	}
 

@@ -92,7 +92,7 @@ func New(options Options) *Service {
 		catalog:     newCatalog(options.Window, options.Logger),
 		redirects:   redirectLog{streams: make(map[string]redirectRecord)},
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome.",
+			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome: served, redirected, refused or rejected.",
 		}, []string{"resource", "outcome"}),
 	}
 }

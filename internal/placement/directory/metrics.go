@@ -34,7 +34,7 @@ func newMetrics(service *Service) *metrics {
 	newOptions := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "bitlark_directory_" + name, Help: help}
 	}
-	commands := factory.NewCounterVec(newOptions("commands_total", "Commands queued for servers."), []string{"kind"})
+	commands := factory.NewCounterVec(newOptions("commands_total", "Commands queued for servers: hold, drain or set_sources."), []string{"kind"})
 	m := &metrics{
 		reportCount:         factory.NewCounter(newOptions("reports_total", "Server reports applied.")),
 		droppedCommandCount: factory.NewCounter(newOptions("dropped_commands_total", "Commands dropped at a full queue.")),
@@ -46,7 +46,7 @@ func newMetrics(service *Service) *metrics {
 		},
 	}
 	for outcome, counter := range m.listLookupCounters() {
-		options := newOptions("lookups_total", "Viewer lookups by outcome.")
+		options := newOptions("lookups_total", "Lookups of viewers and entry servers: hosted, redirected, spilled, forwarded, refused, offline or failed.")
 		options.ConstLabels = prometheus.Labels{"outcome": outcome}
 		factory.NewCounterFunc(options, func() float64 { return float64(counter.Load()) })
 	}
