@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -130,5 +131,21 @@ func TestTargetDurationOutlastsTheLossOfItsSegmentWithBothHolders(t *testing.T) 
 		if peaks := next.DurationPeaks; peaks.GetTargetDuration(long.Number) != 9*time.Second || peaks.GetTargetDuration(next.Number) != 2*time.Second {
 			t.Errorf("DurationPeaks = %v, expected 9 s before the jump and 2 s after it", peaks)
 		}
+	})
+}
+
+// GStreamer's playbin3 stops at a jump of the media sequence numbers.
+func TestMediaSequenceNumbersStayConsecutiveAcrossARestartOfBothHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		c.servers[0].publishSegments(t, 0, 1)
+		c.restartWithHeldStreams(c.servers...)
+		time.Sleep(5 * time.Second)
+		next := c.servers[0].saveWithDuration(t, "a", 2, 2*time.Second)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if actual := next.GetMediaSequence(); actual != 3 {
+				t.Errorf("media sequence number = %d, expected 3", actual)
+			}
+		})
 	})
 }
