@@ -82,53 +82,6 @@ func (c *BackupCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	})
 }
 
-// RestoreCommand starts a new generation of etcd's contents.
-type RestoreCommand struct {
-	File          string `arg:"" optional:"" type:"path" help:"Output of bitlark etcd backup."`
-	WithoutBackup bool   `help:"Keep only the stream keys that etcd already has." env:"-"`
-}
-
-// Help is shown by --help.
-func (*RestoreCommand) Help() string {
-	return "Run this command once etcd is running. If the nodes have detected the loss, they may stay running, and restart by " +
-		"themselves. Otherwise stop all servers and directory nodes first. Every stream then continues above all numbers " +
-		"that it has ever used. The numbers come from this host's clock, which must be correct."
-}
-
-// Run restores the backup.
-func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
-	if (c.File == "") != c.WithoutBackup {
-		return errors.New("expected either a backup file or --without-backup")
-	}
-	backup := metadata.Backup{Version: metadata.FormatVersion}
-	if c.File != "" {
-		content, err := os.ReadFile(c.File)
-		if err != nil {
-			return err
-		}
-		backup.Version = 0
-		if err := json.Unmarshal(content, &backup); err != nil {
-			return fmt.Errorf("%q is not a complete output of bitlark etcd backup: %w", c.File, err)
-		}
-	}
-	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
-		result, err := etcd.RestoreBackup(ctx, time.Now(), backup)
-		if err == nil {
-			fmt.Printf("Restored %d stream keys. Segment numbers continue above %d. Start any stopped servers and directory nodes.\n"+
-				"Streams without a record, and playback at servers that started after the loss, get 503 until each former server has started or is removed from now on.\n",
-				len(backup.KeyDigests), result.NumberFloor)
-		}
-		if err == nil && len(backup.Servers) == 0 {
-			fmt.Printf("No backup names those servers. If all have lost their data-dir, `bitlark remove %s` ends that wait.\n", metadata.UnknownServers)
-		}
-		if len(result.AmbiguousStreams) > 0 {
-			fmt.Printf("etcd and the backup have different keys of unknown order for %d streams. Both keys are revoked, so run `bitlark key` for each:\n%s\n",
-				len(result.AmbiguousStreams), strings.Join(result.AmbiguousStreams, "\n"))
-		}
-		return err
-	})
-}
-
 // MembersCommand lists the etcd members.
 type MembersCommand struct{}
 

@@ -24,12 +24,12 @@ const (
 type Metadata interface {
 	cluster.RosterSource
 	RemoveMember(ctx context.Context, id cluster.NodeID) error
-	RemoveAwaitedServer(ctx context.Context, id cluster.NodeID) (bool, error)
+	RemoveFormerServers(ctx context.Context, ids ...cluster.NodeID) error
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
 	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
 	DeleteRaid(ctx context.Context, stream string) error
 	WaitForStreamWatch(ctx context.Context) error
-	CheckStreamsComplete() error
+	CheckHistoryIntact() error
 }
 
 // Directory is the part of directory.Service that a Service uses.
@@ -190,8 +190,8 @@ func (s *Service) removeNode(request *http.Request) (struct{}, error) {
 	_, err := s.findMember(request)
 	if err == nil {
 		err = s.options.Metadata.RemoveMember(ctx, id)
-	} else if wasAwaited, removalErr := s.options.Metadata.RemoveAwaitedServer(ctx, id); wasAwaited || removalErr != nil {
-		err = removalErr // A restore also waits for servers that only its backup names.
+	} else if removalErr := s.options.Metadata.RemoveFormerServers(ctx, id); !errors.Is(removalErr, metadata.ErrNotFormerServer) {
+		err = removalErr // A fence also waits for servers that the roster lacks.
 	}
 	if errors.Is(err, metadata.ErrMemberLive) {
 		err = api.NewProblem(http.StatusConflict, api.ProblemNodeInUse, "node %q is running, or has crashed within the last 10 s; stop it first", id)

@@ -56,7 +56,7 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
 	})
 	isUnconfirmed := waitForRecords() != nil
-	if err := s.options.Metadata.CheckStreamsComplete(); err != nil {
+	if err := s.options.Metadata.CheckHistoryIntact(); err != nil {
 		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
 	}
 	names := slices.DeleteFunc(s.options.Directory.ListLiveStreams(), func(name string) bool { return name <= after })
@@ -82,7 +82,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 	report := s.collectStreams(request.Context(), health.Selection{Names: []string{stream}})
 	watchErr := waitForRecords()
 	summary := s.summarizeStream(report, stream)
-	if err := cmp.Or(s.options.Metadata.CheckStreamsComplete(), watchErr); err != nil && !summary.Live {
+	if err := cmp.Or(s.options.Metadata.CheckHistoryIntact(), watchErr); err != nil && !summary.Live {
 		return api.StreamSummary{}, fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
 	}
 	summary.Unconfirmed = watchErr != nil

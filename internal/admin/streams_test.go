@@ -53,7 +53,7 @@ func (f *fakeFleet) WaitForStreamWatch(context.Context) error {
 	return f.watchErr
 }
 
-func (*fakeFleet) CheckStreamsComplete() error { return nil }
+func (*fakeFleet) CheckHistoryIntact() error { return nil }
 
 func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := f.connectionErrors[request.URL.Host]; err != nil {

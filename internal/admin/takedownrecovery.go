@@ -23,7 +23,7 @@ import (
 // of every former server. Their registrations bring the private streams. See journal/bug-missed-takedown-after-etcd-loss.md.
 type TakedownRecovery struct {
 	Self cluster.Member
-	// ListServers is metadata.Client.ListRecoveryServers.
+	// ListServers fails until every former server has reported.
 	ListServers func(context.Context) ([]cluster.Member, error)
 	Table       TakedownTable
 	// Transport reaches the listener of Protocol on other servers.

@@ -117,17 +117,17 @@ func checkPortIsFree(port int) error {
 
 // WaitUntilHealthy polls /healthz at baseURL until it answers 200, process exits or ctx ends.
 func WaitUntilHealthy(ctx context.Context, baseURL string, process *subprocess.Process) error {
-	return WaitUntilStarted(ctx, baseURL, process, func() bool { return false })
+	return WaitUntilStarted(ctx, baseURL, process, false)
 }
 
 // WaitUntilStarted is WaitUntilHealthy, but also accepts a server that is api.NodeRecovering while acceptsRecovering returns true.
-func WaitUntilStarted(ctx context.Context, baseURL string, process *subprocess.Process, acceptsRecovering func() bool) error {
+func WaitUntilStarted(ctx context.Context, baseURL string, process *subprocess.Process, acceptsRecovering bool) error {
 	client := http.Client{Timeout: time.Second}
 	for {
 		if response, err := client.Get(baseURL + "/healthz"); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
-			if response.StatusCode == http.StatusOK || (bytes.Contains(body, []byte("server is "+api.NodeRecovering)) && acceptsRecovering()) {
+			if response.StatusCode == http.StatusOK || (bytes.Contains(body, []byte("server is "+api.NodeRecovering)) && acceptsRecovering) {
 				return nil
 			}
 		}

@@ -118,7 +118,6 @@ func (e effects) DeleteEntry(key segmentlog.Key) { e.service.options.Log.DeleteE
 func (e effects) ReadRecord(stream string) {
 	s := e.service
 	s.tasks.Go(func() {
-		<-s.recordsRestored
 		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
 		defer cancel()
 		record, err := s.options.Metadata.GetStream(ctx, stream)

@@ -142,8 +142,7 @@ func (m *fakeMetadata) GetPosition() metadata.Position {
 }
 
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
-func (*fakeMetadata) GetRestoreID() string                  { return "" }
-func (*fakeMetadata) GetFenceID() string                    { return "" }
+func (*fakeMetadata) GetRoundID() string                    { return "" }
 
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }
 
@@ -162,9 +161,7 @@ func (m serverMetadata) PublishWindows(_ context.Context, streams []string, _ ti
 	return nil
 }
 
-func (*fakeMetadata) WriteBackTakenDownEnds(context.Context, metadata.StreamRecord) error { return nil }
-
-func (*fakeMetadata) FinishWriteBack(context.Context) error { return nil }
+func (*fakeMetadata) SubmitReport(context.Context, string) error { return nil }
 
 func (m *fakeMetadata) ListWindowServers(_ context.Context, stream string) ([]cluster.NodeID, error) {
 	m.mu.Lock()

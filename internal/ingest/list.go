@@ -48,9 +48,6 @@ func (s *Service) listSegments(ctx context.Context, stream string) (*ingestpb.De
 			return listing, nil
 		}
 		record, err := s.lookUpRecord(ctx, stream)
-		if err == nil && record.IsProvisional {
-			err = metadata.ErrServersAwaited
-		}
 		if err == nil && (record.Revision == 0 || record.Retired) {
 			return nil, cluster.ErrStreamUnknown
 		}

@@ -45,12 +45,10 @@ type Metadata interface {
 
 	GetPosition() metadata.Position
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
-	GetFenceID() string
-	GetRestoreID() string
+	GetRoundID() string
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
-	WriteBackTakenDownEnds(ctx context.Context, retired metadata.StreamRecord) error
-	FinishWriteBack(ctx context.Context) error
+	SubmitReport(ctx context.Context, roundID string) error
 	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
 }
 
@@ -129,8 +127,6 @@ type Service struct {
 
 	readFailureLog rate.Sometimes
 
-	recordsRestored chan struct{} // Closed by restoreRecords.
-
 	lifetime    context.Context // Ends when Run stops.
 	endLifetime context.CancelFunc
 	tasks       sync.WaitGroup // The I/O that the node has started.
@@ -143,15 +139,14 @@ type Service struct {
 func New(options Options) (*Service, error) {
 	options.Leases = cmp.Or(options.Leases, access.NewLeases(noPolicies{}))
 	s := &Service{
-		options:         options,
-		recordsRestored: make(chan struct{}),
-		startedAt:       time.Now(),
-		routes:          newRouteCache(),
-		storedSends:     semaphore.NewWeighted(maxStoredSends),
-		diskReads:       semaphore.NewWeighted(maxDiskReads),
-		recordWrites:    semaphore.NewWeighted(maxRecordWrites),
-		windowFetches:   newSharedSegments(options.MaxSegmentBytes),
-		recordLookups:   semaphore.NewWeighted(maxRecordLookups),
+		options:       options,
+		startedAt:     time.Now(),
+		routes:        newRouteCache(),
+		storedSends:   semaphore.NewWeighted(maxStoredSends),
+		diskReads:     semaphore.NewWeighted(maxDiskReads),
+		recordWrites:  semaphore.NewWeighted(maxRecordWrites),
+		windowFetches: newSharedSegments(options.MaxSegmentBytes),
+		recordLookups: semaphore.NewWeighted(maxRecordLookups),
 
 		readFailureLog: rate.Sometimes{Interval: time.Second},
 	}
@@ -192,10 +187,13 @@ func New(options Options) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
 	s.useNode(func(node *ownership.Node, _ time.Time) { node.EnterGeneration(numberFloor) })
-	s.restoreRecords(ctx, numberFloor)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		s.publishHints(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.submitReports(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -228,7 +226,6 @@ func (s *Service) Run(ctx context.Context) error {
 	for timing.WaitForTick(ctx, ownership.TickInterval) {
 		s.useNode(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
-			node.HandleRestoreStart(now, s.options.Metadata.GetRestoreID())
 			node.HandleTick(now)
 			s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
 			if growth := node.TakeSaveDelayGrowth(); growth > 0 {

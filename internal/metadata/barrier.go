@@ -1,13 +1,11 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,8 +27,6 @@ const (
 type watchBarrier struct {
 	requested      chan struct{}
 	progressNeeded chan struct{}
-	// isWriteBackOver is true if the last batch that the watch has reached found no awaited server.
-	isWriteBackOver atomic.Bool
 
 	mu             sync.Mutex // Guards the fields below.
 	nextBatch      *barrierBatch
@@ -51,8 +47,7 @@ func newWatchBarrier() *watchBarrier {
 }
 
 // WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
-// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost,
-// or an AwaitedError after a restore.
+// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
 // It fails at once if etcd has been silent for longer than ctx has left.
 func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	if deadline, found := ctx.Deadline(); found {
@@ -67,22 +62,6 @@ func (c *Client) WaitForStreamWatch(ctx context.Context) error {
 	case <-ctx.Done():
 		return fmt.Errorf("wait for etcd: %w", ctx.Err())
 	}
-}
-
-// CheckStreamsComplete returns ErrHistoryLost or ErrServersAwaited if the last known state of etcd may lack
-// live streams. Unlike WaitForStreamWatch, it also works while etcd is unreachable.
-func (c *Client) CheckStreamsComplete() error {
-	if c.IsHistoryLost() {
-		return ErrHistoryLost
-	}
-	if c.mayAwaitServers() {
-		return ErrServersAwaited
-	}
-	return nil
-}
-
-func (c *Client) mayAwaitServers() bool {
-	return c.GetPosition().Generation.NumberFloor > 0 && !c.barrier.isWriteBackOver.Load()
 }
 
 func (b *watchBarrier) getDelay() time.Duration {
@@ -127,11 +106,6 @@ func (c *Client) serveBarrier(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(LeaseRenewalInterval):
-			if c.mayAwaitServers() { // CheckStreamsComplete must learn of the end before an etcd outage.
-				c.barrier.joinBatch()
-			}
-			continue
 		case <-c.barrier.requested:
 		}
 		batch := c.barrier.startBatch()
@@ -147,17 +121,7 @@ func (c *Client) serveBarrier(ctx context.Context) {
 func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var reads []clientv3.Op
-	floor := c.GetPosition().Generation.NumberFloor
-	if floor > 0 {
-		reads = append(reads, buildAwaitedCount(floor))
-	}
-	result, err := c.commitVerified(ctx, readAccess, reads...)
-	var incompleteErr error
-	if err == nil && len(reads) > 0 && result.responses[0].GetResponseRange().Count > 0 {
-		incompleteErr = AwaitedError{floor}
-	}
-	isWriteBackOver := err == nil && incompleteErr == nil && floor > 0
+	result, err := c.commitVerified(ctx, readAccess)
 	if errors.Is(err, ErrHistoryLost) {
 		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))
 	}
@@ -168,8 +132,7 @@ func (c *Client) waitForCurrentRevision(ctx context.Context) error {
 	defer c.barrier.removeTarget(reached)
 	select {
 	case <-reached:
-		c.barrier.isWriteBackOver.Store(isWriteBackOver)
-		return cmp.Or(c.history.getHistory().loss, incompleteErr)
+		return c.CheckHistoryIntact()
 	case <-ctx.Done():
 		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())
 	}

@@ -82,6 +82,7 @@ type Client struct {
 	hasStartedEmpty bool
 
 	history     sharedHistory
+	recovery    recoveryView
 	checkNeeded chan struct{} // Makes the node check the history.
 	// See GetInitializationChannels.
 	uninitialized, joined chan struct{}
@@ -106,8 +107,7 @@ type Client struct {
 	keyReads *semaphore.Weighted // See readUnverifiedKey.
 	barrier  *watchBarrier
 
-	keyFollower  *keyFollower
-	keyWriteBack *keyWriteBack
+	keyFollower *keyFollower
 }
 
 // NewClient returns a Client without connecting. The caller must call Run.
@@ -133,14 +133,13 @@ func NewClient(options Options) (*Client, error) {
 		resigned:      make(chan struct{}),
 		registered:    make(chan struct{}),
 		keyReads:      semaphore.NewWeighted(maxKeyReads),
-		retained:      newHistoryKeeper(options.RetainedHistory, options.Position.Generation),
+		retained:      newHistoryKeeper(options.RetainedHistory),
 		keys:          &keyCache{entries: make(map[string]cachedKey)},
 		barrier:       newWatchBarrier(),
 	}
 	client.hasStartedEmpty = options.Position == Position{}
 	client.reads, client.swaps = newBatcher(client, readAccess), newBatcher(client, writeAccess)
 	client.keyFollower = newKeyFollower(client, options.KeyTable)
-	client.keyWriteBack = newKeyWriteBack(client.GetKeyTable().ListTakedowns())
 	client.replacements = client.newReplacementQueue()
 	client.self.Store(&options.Self)
 	client.lastContact.Store(new(time.Time))
@@ -166,7 +165,7 @@ func (c *Client) Run(ctx context.Context) error {
 	loops.Go(func() { c.followMembers(ctx) })
 	loops.Go(func() { c.keyFollower.followChanges(ctx) })
 	loops.Go(func() { c.keys.evictIdleEntries(ctx) })
-	loops.Go(func() { c.recoverKeys(ctx) })
+	loops.Go(func() { c.followRecovery(ctx) })
 	group.Go(func() error { return c.guardHistory(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

@@ -130,8 +130,8 @@ func (s MemberState) excludesGeneration(other MemberState) bool {
 	}
 	own, ownErr := decodeValue[fence]([]byte(generationKey), []byte(s.Generation.Value))
 	earlier, err := decodeValue[fence]([]byte(generationKey), []byte(other.Generation.Value))
-	// Only a restore follows a fence, and it raises the floor.
-	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.NumberFloor >= own.NumberFloor
+	// Only its merge or a restore follows a fence, and a restore raises the floor.
+	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.ID != own.ID && earlier.NumberFloor >= own.NumberFloor
 	return other.Revision >= s.Generation.ModRevision || isFenceUnrestored
 }
 

@@ -1,10 +1,12 @@
 package metadata_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -51,26 +53,21 @@ func TestRestoreKeepsABroadcastEndedThatATakedownHasEnded(t *testing.T) {
 	t.Parallel()
 	etcd, retained := restoreAfterChange(t, func(lost *metadatatest.Etcd, holder *metadata.Client) {
 		swapRecord(t, holder, liveRecord)
-		requireSuccess(t, lost.StartClient(t, newMember("other")).TakeDownStream(t.Context(), "s", ownership.BuildTakedownRecord))
+		requireSuccess(t, lost.StartClient(t, cluster.Member{ID: "directory"}).TakeDownStream(t.Context(), "s", ownership.BuildTakedownRecord))
 		getRecord(t, holder, "s")
 	})
 	checkEnded(t, "the restore", getRecord(t, returnServer(t, etcd, "a", retained), "s"), true)
 }
 
-func TestTakedownEndsTheBroadcastOfAnAwaitedHolder(t *testing.T) {
+func TestTakedownEndsTheBroadcastOfAHolderThatHasMissedIt(t *testing.T) {
 	t.Parallel()
-	etcd, retained := restoreAfterChange(t, func(_ *metadatatest.Etcd, holder *metadata.Client) { swapRecord(t, holder, liveRecord) })
-	client := returnServer(t, etcd, "other", metadata.RetainedHistory{})
-	requireSuccess(t, client.WriteBackTakenDownEnds(t.Context(), ownership.BuildTakedownRecord(liveRecord)))
-	checkEnded(t, "a write-back without a takedown", getRecord(t, client, "s"), false)
-
-	requireSuccess(t, client.TakeDownStream(t.Context(), "s", ownership.BuildTakedownRecord))
-	_, err := client.RotateKey(t.Context(), "s")
-	requireSuccess(t, err)
-	if _, _, err := client.SwapStream(t.Context(), getRecord(t, client, "s")); !errors.Is(err, metadata.ErrServersAwaited) {
-		t.Errorf("swap before the holder's return = %v, expected ErrServersAwaited", err)
-	}
-	holder := returnServer(t, etcd, "a", retained)
-	requireSuccess(t, holder.WriteBackTakenDownEnds(t.Context(), ownership.BuildTakedownRecord(liveRecord)))
-	checkEnded(t, "the holder's return", swapRecord(t, client, getRecord(t, client, "s")), true)
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
+	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{
+		Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}, Takedowns: map[string]metadata.Takedown{"s": {Epoch: liveRecord.Epoch + 1}},
+	}))
+	other := liveRecord
+	other.Stream = "other"
+	client := returnServer(t, etcd, "a", metadata.RetainedHistory{}, liveRecord, other)
+	checkEnded(t, "a takedown", getRecord(t, client, "s"), true)
+	checkEnded(t, "no takedown", getRecord(t, client, "other"), false)
 }

@@ -31,15 +31,24 @@ type Generation struct {
 type fence struct {
 	Generation
 	Loss string `json:"loss,omitempty"`
+	// MergeID is unique to one attempt of the merge, and empty before PhaseMerging.
+	MergeID string `json:"merge_id,omitempty"`
 
 	revision int64
 }
 
+func newFence(numberFloor uint64, loss string) *fence {
+	return &fence{Generation: Generation{ID: rand.Text(), NumberFloor: numberFloor}, Loss: loss}
+}
+
+// buildFenceWrites returns the writes that accompany a new fence. The raids of an old etcd may have been
+// canceled since. Running servers keep theirs; see followPrefix.
+func buildFenceWrites() []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(raidPrefix, clientv3.WithPrefix()), clientv3.OpDelete(restoreRequestKey)}
+}
+
 // GetFenceID returns "" unless etcd is fenced. A further loss changes the result.
 func (c *Client) GetFenceID() string { return c.history.getHistory().fence.ID }
-
-// GetRestoreID returns the ID of the latest restore that has announced itself to the fenced etcd, or "".
-func (c *Client) GetRestoreID() string { return c.history.getHistory().restoreID }
 
 // IsHistoryLost reports whether etcd is fenced, or a restore is running or was interrupted.
 func (c *Client) IsHistoryLost() bool {
@@ -51,7 +60,10 @@ func (c *Client) IsHistoryLost() bool {
 func (c *Client) joinGeneration(ctx context.Context) bool {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
-		err := c.adoptGeneration(ctx)
+		err := c.fenceUnfinishedRestore(ctx)
+		if err == nil {
+			err = c.adoptGeneration(ctx)
+		}
 		if err == nil {
 			err = c.createFirstCheckpoint(ctx)
 		}
@@ -126,6 +138,7 @@ func (c *Client) guardHistory(ctx context.Context) error {
 			delay = retryDelay
 		default:
 			delay = LeaseRenewalInterval
+			c.sampleRoster()
 		}
 	}
 }
@@ -136,10 +149,10 @@ func (c *Client) checkHistory(ctx context.Context) error {
 	if !errors.Is(loss, ErrHistoryLost) {
 		return loss
 	}
-	floor := c.GetPosition().Generation.NumberFloor
+	floor, loss := c.GetPosition().Generation.NumberFloor, cmp.Or(c.history.getHistory().loss, loss)
 	current, err := c.updateGeneration(ctx, func(current fence) (next *fence, err error) {
 		if current.Loss == "" && current.NumberFloor <= floor {
-			next, err = &fence{Generation: Generation{ID: rand.Text(), NumberFloor: floor}, Loss: loss.Error()}, c.confirmLoss(ctx, current)
+			next, err = newFence(floor, loss.Error()), c.confirmLoss(ctx, current)
 		}
 		return next, err
 	})
@@ -157,11 +170,7 @@ func (c *Client) checkHistory(ctx context.Context) error {
 		c.logger.Error("etcd is fenced: new broadcasts and takeovers need a restore", "error", current.Loss)
 		notify.SendSignal(c.selfChanged)
 	}
-	announced, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(restoreIDKey))
-	if err == nil {
-		c.history.updateHistory(func(known *history) { known.restoreID = getValue(announced.Responses[0]) })
-	}
-	return err
+	return nil
 }
 
 // isPositionDisproved reports whether the node has all of its position from the etcd that has the fence current.
@@ -208,8 +217,7 @@ func (c *Client) updateGeneration(ctx context.Context, replace func(current fenc
 		if next == nil || err != nil {
 			return current, err
 		}
-		// The raids of an old etcd may have been canceled since. Running servers keep theirs; see followPrefix.
-		writes := []clientv3.Op{clientv3.OpPut(generationKey, encodeValue(next)), clientv3.OpDelete(raidPrefix, clientv3.WithPrefix())}
+		writes := append(buildFenceWrites(), clientv3.OpPut(generationKey, encodeValue(next)))
 		write := clientv3.OpTxn(compareSameGeneration(response.Responses[0]), writes, nil)
 		if _, err := c.endpoints.commitOperations(ctx, write); err != nil {
 			return fence{}, err
@@ -225,4 +233,12 @@ func compareSameGeneration(read *etcdserverpb.ResponseOp) []clientv3.Cmp {
 		conditions = append(conditions, compareGeneration(getValue(read)))
 	}
 	return conditions
+}
+
+// replaceGeneration applies writes and stores the unique value in generationKey, if conditions hold. It reports
+// whether the key then has value, which another copy of the transaction may have stored.
+func (c *Client) replaceGeneration(ctx context.Context, conditions []clientv3.Cmp, value string, writes ...clientv3.Op) (bool, error) {
+	response, err := c.endpoints.commitOperations(ctx,
+		clientv3.OpTxn(conditions, append(writes, clientv3.OpPut(generationKey, value)), nil), clientv3.OpGet(generationKey))
+	return err == nil && getValue(response.Responses[1]) == value, err
 }

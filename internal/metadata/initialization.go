@@ -36,7 +36,7 @@ func (m *Maintenance) InitializeCluster(ctx context.Context, fencingDelay time.D
 	if !timing.SleepFor(ctx, fencingDelay) {
 		return ctx.Err()
 	}
-	isStored, err := m.replaceGeneration(ctx, []clientv3.Cmp{compareRevision(keyRoot, 0).WithPrefix()},
+	isStored, err := m.client.replaceGeneration(ctx, []clientv3.Cmp{compareRevision(keyRoot, 0).WithPrefix()},
 		encodeValue(Generation{ID: rand.Text()}), clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))
 	if isStored || err != nil {
 		return err

@@ -3,13 +3,17 @@ package metadata_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/testwait"
 )
 
 const usedCeiling = 1000
@@ -93,21 +97,85 @@ func TestEmptyNodesDoNotTrustARolledBackEtcd(t *testing.T) {
 	etcd := metadatatest.StartEtcd(t, 1)
 	image := copyVolume(t, etcd)
 	useNumbers(t, etcd)
+	usedAt := time.Now()
 	replaceVolume(t, etcd, image)
-	empty, err := metadata.NewClient(etcd.NewOptions(t, newMember("empty")))
-	requireSuccess(t, err)
-	peertest.StartService(t, empty.Run)
+	if actual := getRecord(t, etcd.StartClient(t, newMember("empty")), "s").ColdStartFloor; actual < uint64(usedAt.UnixMicro()) {
+		t.Errorf("ColdStartFloor = %d, expected a time after the last use of a number at %v", actual, usedAt)
+	}
+}
 
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		if empty.WaitForRegistration(ctx) != nil {
-			return
-		}
-		if record, err := empty.GetStream(ctx, "s"); err == nil && record.Ceiling < usedCeiling {
-			t.Errorf("the stream continues above number %d, expected a refusal or at least %d", record.Ceiling, usedCeiling)
-		}
-	})
+func TestUnsealedSwapFromBeforeAColdStartIsAConflict(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	client := etcd.StartClient(t, newMember("a"))
+	outdated := getRecord(t, client, "s")
+	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
+	outdated.IsUnsealed = true
+	current, swapped, err := etcd.StartClient(t, newMember("b")).SwapStream(t.Context(), outdated)
+	if err != nil || swapped || outdated.ColdStartFloor != 0 {
+		t.Fatalf("swap with ColdStartFloor %d = %v, %v; expected 0 and a conflict", outdated.ColdStartFloor, swapped, err)
+	}
+	current.IsUnsealed = true
+	swapRecord(t, client, current)
+}
+
+func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 3)
+	for _, settings := range etcd.Settings {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if content, err := os.ReadFile(filepath.Join(settings.DataDir, "etcd", "volume-state.json")); strings.Count(string(content), "https://") < 2 {
+				return fmt.Errorf("the member has not stored its peers: %w", err)
+			}
+			return nil
+		})
+	}
+	client := etcd.StartClient(t, newMember("a"))
+	readFloor := func() (floor uint64) {
+		testwait.WaitUntil(t, time.Minute, func() error {
+			record, err := client.GetStream(t.Context(), "s")
+			floor = record.ColdStartFloor
+			return err
+		})
+		return floor
+	}
+	for index := range etcd.Members {
+		etcd.StopMember[index]()
+		readFloor() // The others have elected a leader.
+		requireSuccess(t, etcd.StartMember(t, index))
+		waitForServingMembers(t, etcd.Members...)
+	}
+	if actual := readFloor(); actual != 0 {
+		t.Fatalf("ColdStartFloor after a rolling restart = %d, expected 0", actual)
+	}
+	stopMembers(etcd)
+	stoppedAt := time.Now()
+	for index := range etcd.Members {
+		requireSuccess(t, etcd.StartMember(t, index))
+	}
+	if actual := readFloor(); actual < uint64(stoppedAt.UnixMicro()) {
+		t.Errorf("ColdStartFloor after a cold start = %d, expected a time after %v", actual, stoppedAt)
+	}
+}
+
+// The cold-start floor protects only numbers. Records and keys are safe once one node with a later state runs.
+func TestLateNodeFencesARolledBackEtcdThatEmptyNodesUse(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	image, options := copyVolume(t, etcd), etcd.NewOptions(t, newMember("holder"))
+	options.Position = useNumbers(t, etcd)
+	replaceVolume(t, etcd, image)
+	emptyMember := newMember("empty")
+	emptyMember.BootID += 100 // The boot ID identifies a writer.
+	empty := etcd.StartClient(t, emptyMember)
+	for empty.GetPosition().Revision <= options.Position.Revision {
+		swapRecord(t, empty, getRecord(t, empty, "s"))
+	}
+	options.Self.BootID++
+	waitForFence(t, metadatatest.StartClient(t, options), empty)
+	if _, err := empty.GetStream(t.Context(), "s"); !errors.Is(err, metadata.ErrHistoryLost) {
+		t.Errorf("GetStream = %v, expected ErrHistoryLost", err)
+	}
 }
 
 func TestInitializationStartsWaitingNodesOnce(t *testing.T) {

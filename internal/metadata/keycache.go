@@ -20,8 +20,6 @@ type keyCache struct {
 	entries map[string]cachedKey
 	// resetRevision is the latest up to which the watch may have missed revocations.
 	resetRevision int64
-	// writeBackEndRevision is the lowest known revision at which the last restore awaited no server, or 0.
-	writeBackEndRevision int64
 }
 
 type cachedKey struct {
@@ -42,19 +40,6 @@ func (k *keyCache) getEntry(stream string) (entry cachedKey, isWatched bool) {
 	defer k.mu.Unlock()
 	entry = k.entries[stream]
 	return entry, entry.revision >= k.resetRevision
-}
-
-func (k *keyCache) recordWriteBackEnd(revision int64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.writeBackEndRevision = min(cmp.Or(k.writeBackEndRevision, revision), revision)
-}
-
-// isAfterWriteBack reports whether the wait for the servers of the last restore is known to have ended by revision.
-func (k *keyCache) isAfterWriteBack(revision int64) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.writeBackEndRevision != 0 && revision >= k.writeBackEndRevision
 }
 
 // markInUse keeps the entry of stream for keyIdleTimeout.

@@ -6,7 +6,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"time"
 
@@ -57,9 +56,6 @@ func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 		cancel()
 	}
 	if current, _ := c.keys.getEntry(stream); !current.matchesKey(key) {
-		if current.Order < c.GetPosition().Generation.NumberFloor && !c.keys.isAfterWriteBack(current.revision) {
-			return fmt.Errorf("verify key of stream %q: %w", stream, ErrServersAwaited) // One of them may have key.
-		}
 		return ErrInvalidKey
 	}
 	c.keys.markInUse(stream)
@@ -99,18 +95,10 @@ func (c *Client) readUnverifiedKey(ctx context.Context, stream string) error {
 
 // LoadKey caches the current key of stream.
 func (c *Client) LoadKey(ctx context.Context, stream string) error {
-	startedAt, floor := time.Now(), c.GetPosition().Generation.NumberFloor
-	checksWriteBack := floor > 0 && !c.keys.isAfterWriteBack(math.MaxInt64)
-	var reads []clientv3.Op
-	if checksWriteBack {
-		reads = append(reads, buildAwaitedCount(floor))
-	}
-	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, append(reads, buildKeyReads(stream)...)...)
+	startedAt := time.Now()
+	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, buildKeyReads(stream)...)
 	if err != nil {
 		return err
-	}
-	if checksWriteBack && result.responses[0].GetResponseRange().Count == 0 {
-		c.keys.recordWriteBackEnd(result.revision)
 	}
 	return c.cacheKeyReads(stream, result.responses, result.revision, startedAt)
 }

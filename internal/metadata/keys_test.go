@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -49,9 +50,6 @@ func (k *keyLoss) startServer() {
 		k.options.Position, k.options.KeyTable = server.GetPosition(), server.GetKeyTable().BuildSnapshot()
 	}
 	requireSuccess(k.T, server.WaitForRegistration(k.Context()))
-	if server.GetPosition().Generation.NumberFloor > 0 { // The ingest service of a server does the same.
-		requireSuccess(k.T, server.FinishWriteBack(k.Context()))
-	}
 }
 
 func (k *keyLoss) runStep(step string) {
@@ -90,12 +88,24 @@ func (k *keyLoss) runStep(step string) {
 		waitForFence(k.T, k.server)
 		err = k.server.RepublishKeys(k.Context())
 	case "restore":
-		_, err = openMaintenance(k.T, k.etcd).RestoreBackup(k.Context(), time.Now(), k.backup)
+		k.restoreBackup()
 	}
 	requireSuccess(k.T, err)
 	if step == "takedown" || (step == "key" && len(k.keys) > 1) {
 		k.waitForRetention()
 	}
+}
+
+// restoreBackup starts the stopped server for its report. A further former server keeps the restore from finishing while it runs.
+func (k *keyLoss) restoreBackup() {
+	maintenance, backup := openMaintenance(k.T, k.etcd), k.backup
+	backup.Servers = []cluster.NodeID{"further"}
+	requireSuccess(k.T, maintenance.RequestRestore(k.Context(), time.Now(), backup))
+	k.startServer()
+	requireSuccess(k.T, k.server.ReportRecords(k.Context()))
+	k.stop()
+	_, err := maintenance.FinishRestore(k.Context())
+	requireSuccess(k.T, err)
 }
 
 func (k *keyLoss) getStoredOrder() (order uint64) {

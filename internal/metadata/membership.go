@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -62,14 +61,11 @@ func (c *Client) updateSelf(update func(self *cluster.Member)) {
 	notify.SendSignal(c.selfChanged)
 }
 
-// RemoveMember deletes the registration of a node that has left the cluster for good. It returns
-// ErrMemberLive while the node holds its lease or answers. It obeys the api.Command of ctx.
+// RemoveMember deletes the registration of a node that has left the cluster permanently. In a fence that replaces the
+// report of a server. It returns ErrMemberLive while the node holds its lease or answers. It obeys the api.Command of ctx.
 func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
-	if err := c.deleteRegistration(ctx, id); err != nil {
+	if err := c.deleteRegistration(ctx, id); err != nil && !errors.Is(err, ErrNotFormerServer) {
 		return fmt.Errorf("remove member %q: %w", id, err)
-	}
-	if _, err := c.ReleaseAwaitedServer(ctx, id); !errors.Is(err, ErrHistoryLost) { // A fenced etcd awaits no server.
-		return err
 	}
 	return nil
 }
@@ -78,8 +74,11 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 	memberKey := memberPrefix + string(id)
 	for {
 		current, err := c.readRegistration(ctx, id)
-		if err != nil || getModRevision(current[memberKey]) == 0 {
+		if err != nil {
 			return err
+		}
+		if getModRevision(current[memberKey]) == 0 { // The roster of a running node keeps the members that etcd has lost.
+			return c.RemoveFormerServers(ctx, id)
 		}
 		if getModRevision(current[leasePrefix+string(id)]) != 0 {
 			return ErrMemberLive
@@ -90,6 +89,9 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 		}
 		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
 			return err
+		}
+		if c.IsHistoryLost() && member.Role == cluster.RoleServer {
+			return c.RemoveFormerServers(ctx, id)
 		}
 		if err := c.checkProcessStopped(ctx, id, member.PeerAddress); err != nil {
 			return err
@@ -102,22 +104,11 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 	}
 }
 
-// checkProcessStopped returns ErrMemberLive if any process of node id answers at one of addresses, or at one
-// that a restore knows. One that cannot reach etcd has no lease, and after a restart no registration of its BootID.
+// checkProcessStopped returns ErrMemberLive if any process of node id answers at one of addresses.
+// One that cannot reach etcd has no lease, and after a restart no registration of its BootID.
 func (c *Client) checkProcessStopped(ctx context.Context, id cluster.NodeID, addresses ...string) error {
 	if c.isRunning == nil {
 		return nil
-	}
-	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
-		known, err := c.commitMembership(ctx, readAccess, clientv3.OpGet(getAddressKey(floor, id, ""), clientv3.WithPrefix()))
-		if err != nil {
-			return fmt.Errorf("read the peer addresses of node %q: %w", id, err)
-		}
-		for _, entry := range known.responses[0].GetResponseRange().Kvs {
-			if address := string(entry.Value); address != "" && !slices.Contains(addresses, address) {
-				addresses = append(addresses, address)
-			}
-		}
 	}
 	var probes errgroup.Group
 	for _, address := range addresses {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/testwait"
@@ -68,8 +69,9 @@ func TestRestoreOfASmallerEtcdKeepsTheKeysInUse(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
-	requireSuccess(t, err)
+	maintenance := openMaintenance(t, etcd)
+	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}}))
+	requireSuccess(t, running.ReportRecords(t.Context()))
 	waitForRestore()
 	requireSuccess(t, etcd.StartClient(t, newMember("b")).VerifyKey(t.Context(), "s", key))
 }

@@ -49,8 +49,8 @@ type history struct {
 	loss error
 	// fence is the newest known, or zero.
 	fence fence
-	// restoreID is the last known value of restoreIDKey in a fenced etcd.
-	restoreID string
+	// coldStartFloor is the value of coldStartKey in a recent transaction.
+	coldStartFloor uint64
 	// isAdopted is true if the process has started without a position, and taken etcd's.
 	isAdopted bool
 	// isDisproved is true if an etcd that had the adopted position was fenced. That position is then no evidence.

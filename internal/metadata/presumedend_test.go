@@ -13,25 +13,18 @@ func buildOutdatedRecord() metadata.StreamRecord {
 	return ownership.HeldStream{Record: liveRecord, CurrentAt: time.Now().Add(-time.Hour)}.BuildRestoredRecord(time.Now())
 }
 
-// checkSuccessorContinues writes the next epoch of liveRecord back, as the server that has taken its broadcast over.
-func checkSuccessorContinues(t *testing.T, client *metadata.Client) {
-	t.Helper()
-	current, successor := getRecord(t, client, "s"), liveRecord
-	checkEnded(t, "the write-back of an outdated record", current, false)
-	successor.Epoch, successor.Revision = liveRecord.Epoch+1, current.Revision
-	swapRecord(t, client, successor)
-	checkEnded(t, "the write-back of its successor", getRecord(t, client, "s"), false)
-}
-
-func TestOutdatedRecordThatIsRepublishedDoesNotEndItsSuccessor(t *testing.T) {
+func TestOutdatedRecordDoesNotEndItsSuccessor(t *testing.T) {
 	t.Parallel()
-	h := newReplayHarness(t)
-	client, stop := h.startNode("a", metadata.Position{})
-	stop()
-	checkSuccessorContinues(t, restoreWith(t, h, client.GetPosition(), metadata.Backup{}, buildOutdatedRecord()))
+	etcd, successor := requestRestore(t, "a", "b"), liveRecord
+	reportServer(t, etcd, "a", metadata.RetainedHistory{}, buildOutdatedRecord())
+	successor.Epoch++
+	actual := getRecord(t, returnServer(t, etcd, "b", metadata.RetainedHistory{}, successor), "s")
+	if checkEnded(t, "the restore", actual, false); !actual.Live || actual.Epoch != successor.Epoch {
+		t.Errorf("record = %+v, expected %+v", actual, successor)
+	}
 }
 
-func TestOutdatedRecordThatIsWrittenBackDoesNotEndItsSuccessor(t *testing.T) {
+func TestPresumedEndIsNotKeptForTheNextRestore(t *testing.T) {
 	t.Parallel()
 	h := newReplayHarness(t)
 	client, stop := h.startNode("a", metadata.Position{})
@@ -43,7 +36,6 @@ func TestOutdatedRecordThatIsWrittenBackDoesNotEndItsSuccessor(t *testing.T) {
 	if backedUp, retained := backup.Histories["s"].EndedBroadcasts, client.GetRetainedHistory().Ends; len(backedUp)+len(retained) > 0 {
 		t.Errorf("ends for the next restore = %v in a backup and %v on the server, expected none", backedUp, retained)
 	}
-	checkSuccessorContinues(t, client)
 }
 
 func TestTakedownOfAnOutdatedRecordEndsItsBroadcast(t *testing.T) {

@@ -17,10 +17,10 @@ type StreamRecord struct {
 	ExpiredHolders []Holder `json:"-"`
 	// RemovedHolders is a further condition of a swap: none of these servers is registered. It is not stored.
 	RemovedHolders []cluster.NodeID `json:"-"`
-	// IsProvisional is true if a read after a restore has found no epoch of the new generation, and an absent server may have a later record.
-	IsProvisional bool `json:"-"`
-	// RestoreID, in a provisional record, names the restore that awaits the servers.
-	RestoreID string `json:"-"`
+	// ColdStartFloor is above every number that was assigned before etcd's last cold start, or 0 if it has had none. It is not stored.
+	ColdStartFloor uint64 `json:"-"`
+	// IsUnsealed marks the swap of an epoch that follows no seal. That swap is a conflict if ColdStartFloor is outdated. It is not stored.
+	IsUnsealed bool `json:"-"`
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.

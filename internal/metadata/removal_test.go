@@ -3,7 +3,6 @@ package metadata_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,24 +48,23 @@ func TestRunningServerThatARestoreAwaitsIsNotRemoved(t *testing.T) {
 				backup, err = openMaintenance(t, lost).CreateBackup(t.Context(), time.Now())
 				requireSuccess(t, err)
 			}
-			_, err = openMaintenance(t, restored).RestoreBackup(t.Context(), time.Now(), backup)
-			requireSuccess(t, err)
-			returnServer(t, restored, "a", retained)
+			requireSuccess(t, openMaintenance(t, restored).RequestRestore(t.Context(), time.Now(), backup))
+			reportServer(t, restored, "a", retained)
 			var hasStopped atomic.Bool
 			options := restored.NewOptions(t, cluster.Member{ID: "directory"})
 			options.IsRunning = func(_ context.Context, member cluster.Member) bool {
 				return member.ID == holder.ID && member.PeerAddress == holder.PeerAddress && !hasStopped.Load()
 			}
-			directory := metadatatest.StartClient(t, options)
+			directory := startInFence(t, options)
 
-			if _, err := directory.RemoveAwaitedServer(t.Context(), holder.ID); !errors.Is(err, metadata.ErrMemberLive) {
-				t.Errorf("RemoveAwaitedServer() of a running server = %v, expected ErrMemberLive", err)
+			if err := directory.RemoveFormerServers(t.Context(), holder.ID); !errors.Is(err, metadata.ErrMemberLive) {
+				t.Errorf("RemoveFormerServers() of a running server = %v, expected ErrMemberLive", err)
 			}
-			checkProvisional(t, directory, "the removal of a running server", true)
+			checkMissingServers(t, restored, holder.ID)
 			hasStopped.Store(true)
-			_, err = directory.RemoveAwaitedServer(t.Context(), holder.ID)
+			err = directory.RemoveFormerServers(t.Context(), holder.ID)
 			requireSuccess(t, err)
-			checkProvisional(t, directory, "the removal of a stopped server", false)
+			startAfterRestore(t, restored)
 		})
 	}
 }
@@ -83,22 +81,16 @@ func TestRunningServerThatHasChangedItsAddressIsNotRemoved(t *testing.T) {
 			holder, restored := cluster.NodeID("holder"), metadatatest.StartEmptyEtcd(t, 1)
 			servers := []cluster.NodeID{"a", holder}
 			backup := metadata.Backup{Version: metadata.FormatVersion, Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.backupAddress}}
-			_, err := openMaintenance(t, restored).RestoreBackup(t.Context(), time.Now(), backup)
-			requireSuccess(t, err)
-			returnServer(t, restored, "a", metadata.RetainedHistory{Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.retainedAddress}})
+			requireSuccess(t, openMaintenance(t, restored).RequestRestore(t.Context(), time.Now(), backup))
+			reportServer(t, restored, "a", metadata.RetainedHistory{Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.retainedAddress}})
 			options := restored.NewOptions(t, cluster.Member{ID: "directory"})
 			options.IsRunning = func(_ context.Context, member cluster.Member) bool {
 				return member.ID == holder && member.PeerAddress == currentAddress
 			}
-			directory := metadatatest.StartClient(t, options)
+			directory := startInFence(t, options)
 
-			if _, err := directory.RemoveAwaitedServer(t.Context(), holder); !errors.Is(err, metadata.ErrMemberLive) {
-				t.Errorf("RemoveAwaitedServer() of a running server = %v, expected ErrMemberLive", err)
-			}
-			absent, err := directory.ListAbsentServers(t.Context())
-			requireSuccess(t, err)
-			if !slices.ContainsFunc(absent, func(member cluster.Member) bool { return member.ID == holder && member.PeerAddress == currentAddress }) {
-				t.Errorf("ListAbsentServers() = %+v, expected %q at %q", absent, holder, currentAddress)
+			if err := directory.RemoveFormerServers(t.Context(), holder); !errors.Is(err, metadata.ErrMemberLive) {
+				t.Errorf("RemoveFormerServers() of a running server = %v, expected ErrMemberLive", err)
 			}
 		})
 	}

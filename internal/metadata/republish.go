@@ -8,8 +8,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// RepublishRecords writes records that this server holds to a fenced etcd, unless that shows a later epoch
-// or a takedown. Directory nodes route by them, and a restore keeps them.
+// RepublishRecords writes records that this server holds to a fenced etcd, for the merge of a restore.
+// Directory nodes route by each of them, unless etcd shows a later epoch or a takedown.
 func (c *Client) RepublishRecords(ctx context.Context, records []StreamRecord) error {
 	for batch := range slices.Chunk(records, maxBatchSize) {
 		if err := c.republishBatch(ctx, batch); err != nil {
@@ -28,7 +28,6 @@ func (c *Client) republishBatch(ctx context.Context, records []StreamRecord) err
 	if err != nil {
 		return err
 	}
-	isFenced := compareGeneration(encodeValue(c.history.getHistory().fence))
 	for index, record := range records {
 		responses := stored.Responses[3*index:]
 		current, err := c.decodeStreamReads(record.Stream, responses[:2])
@@ -43,14 +42,14 @@ func (c *Client) republishBatch(ctx context.Context, records []StreamRecord) err
 		if current.Revision != 0 && !current.Retired && current.Epoch == record.Epoch+1 && (record.Live || !current.Live) {
 			record = current
 		}
-		if record.Epoch <= max(takedown.Epoch, c.GetKeyTable().GetEntry(record.Stream).Takedown.Epoch) || (current.Revision != 0 && record.Epoch <= current.getHistory().ClosedEpoch) {
-			continue
-		}
 		prefix, encoded := republishedPrefix+record.Stream+"/", encodeValue(record)
 		key := fmt.Sprintf("%s%020d", prefix, record.Epoch)
+		puts := []clientv3.Op{clientv3.OpPut(key, encoded)}
+		if record.Epoch > max(takedown.Epoch, c.GetKeyTable().GetEntry(record.Stream).Takedown.Epoch) && (current.Revision == 0 || record.Epoch > current.getHistory().ClosedEpoch) {
+			puts = append(puts, clientv3.OpPut(activePrefix+record.Stream, encoded))
+		}
 		isNewest := compareRevision(key, 0).WithRange(clientv3.GetPrefixRangeEnd(prefix))
-		writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{isFenced, isNewest},
-			[]clientv3.Op{clientv3.OpPut(key, encoded), clientv3.OpPut(activePrefix+record.Stream, encoded)}, nil))
+		writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{isNewest}, puts, nil))
 	}
-	return c.endpoints.commitInBatches(ctx, writes)
+	return c.commitInFence(ctx, round{fence: c.history.getHistory().fence}, writes...)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // StreamHistory is the part of a stream's record that stays true.
@@ -62,36 +60,11 @@ func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHi
 	return histories, nil
 }
 
-// waitForRepublishing returns once nodes have stopped republishing records, keys and takedowns. In a fence, a write of a key or
-// a takedown applies only if it is newer than the stored one, so their number is finite.
-func (m *Maintenance) waitForRepublishing(ctx context.Context) error {
-	previousCount, previousRevision := -1, int64(0)
-	for {
-		timing.SleepFor(ctx, LeaseRenewalInterval) // The list fails if ctx has ended.
-		entries, revision, err := m.client.listPrefix(ctx, republishedPrefix)
-		if err != nil {
-			return fmt.Errorf("list republished stream records: %w", err)
-		}
-		if len(entries) == previousCount {
-			response, err := m.client.endpoints.commitOperations(ctx, clientv3.OpTxn([]clientv3.Cmp{
-				compareNotChangedAfter(keyCopyPrefix, previousRevision).WithPrefix(),
-			}, nil, nil))
-			if err != nil {
-				return fmt.Errorf("check for republished keys and takedowns: %w", err)
-			}
-			if response.Responses[0].GetResponseTxn().Succeeded {
-				return nil
-			}
-		}
-		previousCount, previousRevision = len(entries), revision
-	}
-}
-
 // buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
 // its newest republished record, unless etcd, backup or takedowns show that its epoch is obsolete. Any other
-// gets a retired record without a window, which a holder of a later epoch may still replace.
-func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
-	histories, err := m.client.listHistories(ctx, backup.Histories)
+// gets a retired record without a window.
+func (c *Client) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
+	histories, err := c.listHistories(ctx, backup.Histories)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +75,7 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 		}
 		histories[stream] = history
 	}
-	entries, _, err := m.client.listPrefix(ctx, republishedPrefix)
+	entries, _, err := c.listPrefix(ctx, republishedPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list republished stream records: %w", err)
 	}
@@ -112,6 +85,8 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 		record.Retired, record.Epoch, record.EndedBroadcasts = true, history.getObsoleteEpoch(), slices.Clone(history.EndedBroadcasts)
 		records[stream] = record
 	}
+	var writes []clientv3.Op
+	takenDown := make(map[string]StreamRecord)
 	for _, entry := range entries { // Ascending by epoch for each stream.
 		record, err := decodeStream(entry)
 		if err != nil {
@@ -120,13 +95,32 @@ func (m *Maintenance) buildRecordWrites(ctx context.Context, numberFloor uint64,
 		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].getObsoleteEpoch() {
 			record.MergeEnds(histories[record.Stream].EndedBroadcasts)
 			records[record.Stream] = record
+		} else if record.Epoch <= takedowns[record.Stream].Epoch {
+			takenDown[record.Stream] = record
 		}
 	}
-	var writes []clientv3.Op
+	for _, record := range takenDown { // No server has stored the record with which the takedown has ended the broadcast.
+		writes = append(writes, buildEndWrites(record.listBroadcasts())...)
+	}
 	for stream, record := range records {
 		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
 			clientv3.OpPut(getStreamKey(stream, record.Retired), encodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
 		}, nil))
 	}
 	return writes, nil
+}
+
+// listBroadcasts returns each broadcast that r names once.
+func (r StreamRecord) listBroadcasts() (ends []EndedBroadcast) {
+	hashes := append(slices.Clone(r.EndedBroadcasts), r.PresumedEnd)
+	if r.BroadcastID != "" {
+		hashes = append(hashes, HashBroadcastID(r.BroadcastID))
+	}
+	slices.Sort(hashes)
+	for _, hash := range slices.Compact(hashes) {
+		if hash != 0 {
+			ends = append(ends, EndedBroadcast{r.Stream, hash})
+		}
+	}
+	return ends
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 )
@@ -55,8 +54,8 @@ func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
 			t.Errorf("record = %+v, expected it retired from epoch 2, above the floor and with its ended broadcasts", actual)
 		}
 	}
-	if actual := getRecord(t, client, "current"); !actual.Live || !actual.IsProvisional {
-		t.Errorf("record = %+v, expected the republished one, provisional while its servers are awaited", actual)
+	if actual := getRecord(t, client, "current"); !actual.Live {
+		t.Errorf("record = %+v, expected the republished one", actual)
 	}
 	requireSuccess(t, client.TakeDownStream(t.Context(), "current", ownership.BuildTakedownRecord))
 	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < floor || actual.Epoch <= floor {
@@ -74,7 +73,7 @@ func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.
 	lost, h := newReplayHarness(t), newReplayHarness(t)
 	lostClient, _ := lost.startNode("a", metadata.Position{})
 	client, stop := h.startNode("a", metadata.Position{})
-	streams := map[string]*metadata.Client{"republished": lostClient, "written-back": lostClient, "in-etcd": client}
+	streams := map[string]*metadata.Client{"republished": lostClient, "in-etcd": client}
 	for stream, writer := range streams {
 		swapRecord(t, writer, metadata.StreamRecord{Stream: stream, Epoch: 2, Ceiling: 100, EndedBroadcasts: ended})
 	}
@@ -82,12 +81,6 @@ func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.
 	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
 	requireSuccess(t, err)
 	client = restoreWith(t, h, client.GetPosition(), backup, buildHeld("republished"), buildHeld("in-etcd"))
-	if held, current := buildHeld("written-back"), getRecord(t, client, "written-back"); current.Epoch < held.Epoch {
-		held.Revision = current.Revision
-		held.MergeEnds(current.EndedBroadcasts)
-		_, _, err := client.SwapStream(t.Context(), held)
-		requireSuccess(t, err)
-	}
 	for stream := range streams {
 		if actual := getRecord(t, client, stream); actual.Retired || actual.Live || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
 			t.Errorf("record = %+v, expected an offline one with the window and the ended broadcast", actual)
@@ -116,24 +109,5 @@ func TestRestoreKeepsTheRecordOfEachEpochWithSegmentsInTheWindow(t *testing.T) {
 		if actual, isKept := getRecord(t, client, stream), stream == "in-window"; actual.Retired == isKept || actual.Live || !slices.Equal(actual.EndedBroadcasts, ended) {
 			t.Errorf("record = %+v, expected Retired = %v, no live broadcast and the ends %v", actual, !isKept, ended)
 		}
-	}
-}
-
-func TestAbsentRecordIsProvisionalUntilFormerServersAreBackOrRemoved(t *testing.T) {
-	t.Parallel()
-	h := newReplayHarness(t)
-	_, stopOther := h.startNode("registered", metadata.Position{})
-	stopOther()
-	client, stop := h.startNode("a", metadata.Position{})
-	stop()
-	client = restoreWith(t, h, client.GetPosition(), metadata.Backup{Servers: []cluster.NodeID{"in-backup"}})
-	for _, id := range []cluster.NodeID{"a", "in-backup"} {
-		if wasAwaited, err := client.ReleaseAwaitedServer(t.Context(), id); err != nil || !wasAwaited || !getRecord(t, client, "s").IsProvisional {
-			t.Fatalf("release of %q = %v, %v, expected an awaited server that is not the last", id, wasAwaited, err)
-		}
-	}
-	requireSuccess(t, client.RemoveMember(t.Context(), "registered"))
-	if getRecord(t, client, "s").IsProvisional {
-		t.Error("the record is provisional, expected it to be final without awaited servers")
 	}
 }

@@ -8,19 +8,17 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
 
 const (
-	// endedPrefix has an empty value for each EndedBroadcast that a server has written back. Only a restore deletes from it.
+	// endedPrefix has an empty value for each EndedBroadcast that a server has written back. It is never deleted from.
 	endedPrefix = keyRoot + "ended-before-restore/"
 	// retainedEndCount bounds the writes of each server after a restore.
 	retainedEndCount = 1024
@@ -30,16 +28,12 @@ const (
 
 // RetainedHistory is what a server keeps on disk because a backup may be too old to have it.
 type RetainedHistory struct {
-	// NumberFloor is that of the latest generation that has received this history.
-	NumberFloor uint64 `json:"number_floor,omitempty"`
 	// Servers are those that were recently in the roster of an intact etcd, ascending.
 	Servers []cluster.NodeID `json:"servers,omitempty"`
 	// ServerAddresses has the last known peer addresses of Servers.
 	ServerAddresses map[cluster.NodeID]string `json:"server_addresses,omitempty"`
 	// Ends are the latest in the records that this server has stored, or has read after a takedown, oldest first.
 	Ends []EndedBroadcast `json:"ends,omitempty"`
-	// IsRecoveryPending is the result of Client.IsRecoveryPending.
-	IsRecoveryPending bool `json:"recovery_pending,omitempty"`
 }
 
 // EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
@@ -53,26 +47,18 @@ func HashBroadcastID(broadcastID string) uint64 { return xxh3.HashString(broadca
 
 // historyKeeper maintains a RetainedHistory. It is safe for concurrent use.
 type historyKeeper struct {
-	// startGeneration is that of the position with which the process has started.
-	startGeneration Generation
-	// unwrittenEnds are the ends of earlier processes that FinishWriteBack, their only user, has not written yet.
-	unwrittenEnds     []EndedBroadcast
-	isRecoveryPending atomic.Bool
-
-	mu          sync.Mutex // Guards the fields below.
-	numberFloor uint64
+	mu sync.Mutex // Guards the fields below.
 	// serverExpiries has the time at which each server is forgotten unless it is in the roster.
 	serverExpiries  map[cluster.NodeID]time.Time
 	serverAddresses map[cluster.NodeID]string
 	ends            []EndedBroadcast
 }
 
-func newHistoryKeeper(retained RetainedHistory, startGeneration Generation) *historyKeeper {
+func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
 	keeper := &historyKeeper{
-		startGeneration: startGeneration, numberFloor: retained.NumberFloor, serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
-		unwrittenEnds: retained.Ends, serverAddresses: make(map[cluster.NodeID]string),
+		serverExpiries: make(map[cluster.NodeID]time.Time), ends: slices.Clone(retained.Ends),
+		serverAddresses: make(map[cluster.NodeID]string),
 	}
-	keeper.isRecoveryPending.Store(retained.IsRecoveryPending)
 	maps.Copy(keeper.serverAddresses, retained.ServerAddresses)
 	keeper.keepServers(retained.Servers, knownServerLifetime)
 	return keeper
@@ -98,126 +84,48 @@ func (k *historyKeeper) observeRecord(record StreamRecord) {
 	}
 }
 
-// GetRetainedHistory returns the value of Options.RetainedHistory for the next process. It also samples the
-// roster, so a server must call it regularly.
-func (c *Client) GetRetainedHistory() RetainedHistory {
+// sampleRoster retains the servers of an intact etcd.
+func (c *Client) sampleRoster() {
 	k := c.retained
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if c.isRegistered() && !c.IsHistoryLost() && k.numberFloor == c.GetPosition().Generation.NumberFloor {
+	if c.isRegistered() && !c.IsHistoryLost() {
 		now := time.Now()
-		if !c.IsRecoveryPending() { // It awaits the stopped servers.
-			maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
-		}
+		maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
 		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
 			k.serverExpiries[server.ID], k.serverAddresses[server.ID] = now.Add(knownServerLifetime), server.PeerAddress
 		}
 		maps.DeleteFunc(k.serverAddresses, func(id cluster.NodeID, _ string) bool { return k.serverExpiries[id].IsZero() })
 	}
+}
+
+// GetRetainedHistory returns the value of Options.RetainedHistory for the next process.
+func (c *Client) GetRetainedHistory() RetainedHistory {
+	c.sampleRoster()
+	k := c.retained
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	return RetainedHistory{
-		NumberFloor: k.numberFloor, Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
-		IsRecoveryPending: c.IsRecoveryPending(),
+		Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
 	}
-}
-
-// FinishWriteBack gives a restored etcd this server's RetainedHistory and revocations, and then states that the server has
-// nothing more to write back. After an error, the next call continues with what is missing. Calls must not overlap.
-func (c *Client) FinishWriteBack(ctx context.Context) error {
-	retained, generation := c.GetRetainedHistory(), c.GetPosition().Generation
-	released := []cluster.NodeID{c.self.Load().ID}
-	if retained.NumberFloor != generation.NumberFloor {
-		var writes errgroup.Group
-		writes.Go(func() error { return c.writeServersBack(ctx, generation, retained) })
-		writes.Go(func() error { return c.writeEndsBack(ctx, generation) })
-		if err := writes.Wait(); err != nil {
-			return fmt.Errorf("write back %d former servers and %d ended broadcasts: %w", len(retained.Servers), len(retained.Ends), err)
-		}
-		if err := c.restoreRetainedKeys(ctx); err != nil {
-			return err
-		}
-		// A data-dir of 074a7c2 has a position and no list, and waiting would bring none.
-		if start := c.retained.startGeneration; len(retained.Servers) > 0 || (start.ID != "" && start != generation) {
-			released = append(released, UnknownServers)
-		}
-	}
-	var releases errgroup.Group
-	for _, id := range released {
-		releases.Go(func() error {
-			_, err := c.ReleaseAwaitedServer(ctx, id)
-			return err
-		})
-	}
-	if err := releases.Wait(); err != nil {
-		return err
-	}
-	c.retained.mu.Lock()
-	defer c.retained.mu.Unlock()
-	if c.retained.numberFloor != generation.NumberFloor {
-		c.retained.numberFloor = generation.NumberFloor
-		c.retained.keepServers(retained.Servers, WriteBackTime) // Another loss may precede their return.
-	}
-	return nil
-}
-
-// writeServersBack omits the servers that are released, or awaited at their retained address. Each server would otherwise cause a write for every other.
-func (c *Client) writeServersBack(ctx context.Context, generation Generation, retained RetainedHistory) error {
-	floor := generation.NumberFloor
-	stored, err := c.endpoints.commitOperations(ctx, clientv3.OpGet(getAddressPrefix(floor), clientv3.WithPrefix(), clientv3.WithKeysOnly()),
-		clientv3.OpGet(getWriteBackKey(floor), clientv3.WithPrefix(), clientv3.WithKeysOnly()))
-	if err != nil {
-		return err
-	}
-	isStored := make(map[string]bool)
-	for _, response := range stored.Responses {
-		for _, entry := range response.GetResponseRange().Kvs {
-			isStored[string(entry.Key)] = true
-		}
-	}
-	ids := slices.DeleteFunc(slices.Clone(retained.Servers), func(id cluster.NodeID) bool {
-		return isStored[getAddressKey(floor, id, retained.ServerAddresses[id])] || isStored[getWriteBackKey(floor)+string(id)]
-	})
-	if len(ids) == 0 {
-		return nil
-	}
-	writes, err := c.buildAwaitedWrites(ctx, ids, retained.ServerAddresses)
-	if err != nil {
-		return err
-	}
-	return c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes)
 }
 
 // writeEndsBack has few transactions in flight, because all servers call it at once.
-func (c *Client) writeEndsBack(ctx context.Context, generation Generation) error {
-	for ends := range slices.Chunk(c.retained.unwrittenEnds, maxBatchesInFlight*maxBatchSize) {
-		if err := c.writeEnds(ctx, generation, ends); err != nil {
-			return err
+func (c *Client) writeEndsBack(ctx context.Context, current round) error {
+	for ends := range slices.Chunk(c.GetRetainedHistory().Ends, maxBatchesInFlight*maxBatchSize) {
+		if err := c.commitInFence(ctx, current, buildEndWrites(ends)...); err != nil {
+			return fmt.Errorf("write the ended broadcasts back: %w", err)
 		}
-		c.retained.unwrittenEnds = c.retained.unwrittenEnds[len(ends):]
 	}
 	return nil
 }
 
-// WriteBackTakenDownEnds writes the ends of retired back if a takedown has reached its epoch. retired succeeds a
-// held record from before the restore, which that takedown may not have seen. The call precedes FinishWriteBack.
-func (c *Client) WriteBackTakenDownEnds(ctx context.Context, retired StreamRecord) error {
-	current, err := c.ReadRevocation(ctx, retired.Stream)
-	if err != nil || current.Takedown.Epoch < retired.Epoch {
-		return err
-	}
-	var ends []EndedBroadcast
-	for _, hash := range retired.EndedBroadcasts {
-		ends = append(ends, EndedBroadcast{retired.Stream, hash})
-	}
-	return c.writeEnds(ctx, c.GetPosition().Generation, ends)
-}
-
-func (c *Client) writeEnds(ctx context.Context, generation Generation, ends []EndedBroadcast) error {
-	var writes []clientv3.Op
+// buildEndWrites requires distinct ends.
+func buildEndWrites(ends []EndedBroadcast) (writes []clientv3.Op) {
 	for _, end := range ends {
-		key := end.getKey()
-		writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
+		writes = append(writes, newConditionalWrite(end.getKey(), 0, clientv3.OpPut(end.getKey(), "")))
 	}
-	return c.endpoints.commitInGeneration(ctx, encodeValue(generation), writes)
+	return writes
 }
 
 func getEndedPrefix(stream string) string { return endedPrefix + stream + "/" }

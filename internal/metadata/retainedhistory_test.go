@@ -14,33 +14,22 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-// restoreAfterChange backs up one etcd and applies change to it. It returns another etcd with that
-// backup, and what the only server of the backup has retained.
+// restoreAfterChange backs up one etcd and applies change to it. It returns another etcd with a request
+// to restore that backup, and what the only server of the backup has retained.
 func restoreAfterChange(t *testing.T, change func(*metadatatest.Etcd, *metadata.Client)) (*metadatatest.Etcd, metadata.RetainedHistory) {
 	lost, empty := metadatatest.StartEtcd(t, 1), metadatatest.StartEmptyEtcd(t, 1)
 	client := lost.StartClient(t, newMember("a"))
 	backup, err := openMaintenance(t, lost).CreateBackup(t.Context(), time.Now())
 	requireSuccess(t, err)
 	change(lost, client)
-	_, err = openMaintenance(t, empty).RestoreBackup(t.Context(), time.Now(), backup)
-	requireSuccess(t, err)
+	requireSuccess(t, openMaintenance(t, empty).RequestRestore(t.Context(), time.Now(), backup))
 	return empty, client.GetRetainedHistory()
 }
 
-// returnServer starts server id, and finishes its write-back.
-func returnServer(t *testing.T, etcd *metadatatest.Etcd, id cluster.NodeID, retained metadata.RetainedHistory) *metadata.Client {
-	options := etcd.NewOptions(t, newMember(id))
-	options.RetainedHistory = retained
-	client := metadatatest.StartClient(t, options)
-	requireSuccess(t, client.FinishWriteBack(t.Context()))
-	return client
-}
-
-func checkProvisional(t *testing.T, client *metadata.Client, step string, expected bool) {
-	t.Helper()
-	if actual := getRecord(t, client, "s").IsProvisional; actual != expected {
-		t.Errorf("after %s, IsProvisional = %v, expected %v", step, actual, expected)
-	}
+// returnServer submits the last missing report, that of server id, and returns a node of the new generation.
+func returnServer(t *testing.T, etcd *metadatatest.Etcd, id cluster.NodeID, retained metadata.RetainedHistory, records ...metadata.StreamRecord) *metadata.Client {
+	reportServer(t, etcd, id, retained, records...)
+	return startAfterRestore(t, etcd)
 }
 
 func TestRestoreWaitsForAServerThatIsNewerThanItsBackup(t *testing.T) {
@@ -55,28 +44,19 @@ func TestRestoreWaitsForAServerThatIsNewerThanItsBackup(t *testing.T) {
 			return nil
 		})
 	})
-	returnServer(t, etcd, "early", metadata.RetainedHistory{})
-	client := returnServer(t, etcd, "a", retained)
-	checkProvisional(t, client, "the return of all servers of the backup", true)
-	watchRecords(t, client)
-	if err := client.WaitForStreamWatch(t.Context()); !errors.Is(err, metadata.ErrServersAwaited) {
-		t.Errorf("WaitForStreamWatch = %v, expected ErrServersAwaited, because an absent record proves nothing", err)
-	}
+	reportServer(t, etcd, "early", metadata.RetainedHistory{})
+	reportServer(t, etcd, "a", retained)
+	checkMissingServers(t, etcd, "holder")
 	returnServer(t, etcd, "holder", retained)
-	checkProvisional(t, client, "the return of the holder", false)
-	requireSuccess(t, client.WaitForStreamWatch(t.Context()))
 }
 
 func TestRestoreWithoutAListOfServersWaitsForOneThatHasIt(t *testing.T) {
 	t.Parallel()
-	etcd := metadatatest.StartEmptyEtcd(t, 1)
-	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
-	requireSuccess(t, err)
-	empty := returnServer(t, etcd, "empty", metadata.RetainedHistory{})
-	requireSuccess(t, empty.FinishWriteBack(t.Context())) // It has seen a roster by now.
-	checkProvisional(t, empty, "the start of an empty server", true)
+	etcd := requestRestore(t)
+	empty := reportServer(t, etcd, "empty", metadata.RetainedHistory{})
+	requireSuccess(t, empty.ReportRecords(t.Context())) // It has seen a roster by now.
+	checkMissingServers(t, etcd, metadata.UnknownServers)
 	returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a"}})
-	checkProvisional(t, empty, "the return of the only former server", false)
 }
 
 func TestRestoreKeepsABroadcastEndedThatIsNewerThanItsBackup(t *testing.T) {
@@ -134,42 +114,19 @@ func TestRestoreWaitsForAServerThatHasReturnedAfterItsRemoval(t *testing.T) {
 			client, stop := h.startNode("a", metadata.Position{})
 			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))
 			stop()
-			_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: test.inBackup})
-			requireSuccess(t, err)
-			client = returnServer(t, h.etcd, "a", metadata.RetainedHistory{Servers: test.retained})
-			checkProvisional(t, client, "the return of the other server", true)
+			requireSuccess(t, h.maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: test.inBackup}))
+			client = reportServer(t, h.etcd, "a", metadata.RetainedHistory{Servers: test.retained})
+			checkMissingServers(t, h.etcd, "holder")
 			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))
-			checkProvisional(t, client, "a removal after the restore", false)
+			startAfterRestore(t, h.etcd)
 		})
 	}
 }
 
-func TestServerThatIsRemovedAfterARestoreIsNotAwaitedAgain(t *testing.T) {
+func TestLaterReportDoesNotUndoARemovalInAFence(t *testing.T) {
 	t.Parallel()
-	etcd, _ := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
+	etcd := requestRestore(t, "a")
 	t.Run("start", func(t *testing.T) { etcd.StartClient(t, newMember("gone")).RevokeLeaseOnExit() })
-	requireSuccess(t, etcd.StartClient(t, cluster.Member{ID: "directory"}).RemoveMember(t.Context(), "gone"))
-	checkProvisional(t, returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "gone"}}), "the return of the other server", false)
-}
-
-// Holders that reach neither etcd nor a node of the new generation may still save.
-func TestRecordStaysProvisionalWhileItsHoldersMayBeCutOff(t *testing.T) {
-	t.Parallel()
-	etcd, _ := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
-	checkProvisional(t, returnServer(t, etcd, "other", metadata.RetainedHistory{}), "the restore", true)
-}
-
-// An etcd outage keeps the last result, so it must follow the write-back without a call of WaitForStreamWatch.
-func TestStreamsAreCompleteOnlyAfterTheWriteBack(t *testing.T) {
-	t.Parallel()
-	etcd, retained := restoreAfterChange(t, func(*metadatatest.Etcd, *metadata.Client) {})
-	directory := etcd.StartClient(t, cluster.Member{ID: "directory"})
-	watchRecords(t, directory)
-	for _, err := range []error{directory.CheckStreamsComplete(), directory.WaitForStreamWatch(t.Context()), directory.CheckStreamsComplete()} {
-		if !errors.Is(err, metadata.ErrServersAwaited) {
-			t.Errorf("error while server a is awaited = %v, expected ErrServersAwaited", err)
-		}
-	}
-	returnServer(t, etcd, "a", retained)
-	testwait.WaitUntil(t, time.Minute, directory.CheckStreamsComplete)
+	requireSuccess(t, startInFence(t, etcd.NewOptions(t, cluster.Member{ID: "directory"})).RemoveMember(t.Context(), "gone"))
+	returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "gone"}})
 }

@@ -29,17 +29,11 @@ type Revocation struct {
 	Record StreamRecord `json:"-"`
 	// IsFirstKey is true if Key has replaced no other.
 	IsFirstKey bool `json:"-"`
-	// MayHaveUnknownPair is true while a restore awaits enough servers to save a stream. They may be cut off from etcd.
-	MayHaveUnknownPair bool `json:"-"`
 }
 
 // ReadRevocation returns the current state of stream.
 func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
 	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream), clientv3.OpGet(unconfirmedPrefix+stream))
-	floor := c.GetPosition().Generation.NumberFloor
-	if floor > 0 {
-		reads = append(reads, buildAwaitedCount(floor), clientv3.OpGet(getAwaitedPrefix(floor)+string(UnknownServers)))
-	}
 	result, err := c.reads.commitOperations(ctx, stream, reads...)
 	if err != nil {
 		return Revocation{}, fmt.Errorf("read stream %q: %w", stream, err)
@@ -51,8 +45,7 @@ func (c *Client) ReadRevocation(ctx context.Context, stream string) (Revocation,
 	unconfirmed.Revision = getModRevision(result.responses[5])
 	return Revocation{
 		Stream: stream, GenerationID: c.GetPosition().Generation.ID, Revision: result.revision, Key: key, Takedown: takedown, Record: record, Unconfirmed: unconfirmed,
-		IsFirstKey:         KeyEntry{key, takedown}.isFirstKey(),
-		MayHaveUnknownPair: floor > 0 && (result.responses[6].GetResponseRange().Count >= 2 || getModRevision(result.responses[7]) != 0),
+		IsFirstKey: KeyEntry{key, takedown}.isFirstKey(),
 	}, errors.Join(recordErr, keyErr, unconfirmedErr, err)
 }
 

@@ -40,7 +40,7 @@ func (c *Client) readStream(ctx context.Context, stream string, commit commitFun
 	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
-		reads = append(reads, buildAwaitedCount(floor), clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
+		reads = append(reads, clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
 	}
 	cached, _ := c.keys.getEntry(stream)
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
@@ -57,12 +57,8 @@ func (c *Client) readStream(ctx context.Context, stream string, commit commitFun
 	if record.NeedsKey { // No swap has stored the end of a takedown.
 		c.retained.observeRecord(record)
 	}
-	record.IsProvisional = floor > 0 && result.responses[2].GetResponseRange().Count > 0 && record.Epoch <= floor
-	if floor > 0 && record.Epoch <= floor {
-		record.RestoreID = getValue(result.responses[2])
-	}
 	if floor > 0 {
-		record.addEndedBroadcasts(result.responses[3])
+		record.addEndedBroadcasts(result.responses[2])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
 	return record, result.responses[len(reads):], err
@@ -106,8 +102,11 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
+	if record.IsUnsealed {
+		conditions = append(conditions, compareColdStartFloor(record.ColdStartFloor))
+	}
 	conflictReads := buildStreamReads(record.Stream)
-	// The caller's record may precede the write-back of its broadcast's end, or may have dropped that end again.
+	// The caller's record may lack the end of its broadcast: only GetStream adds the ends from before a restore.
 	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
 	checksEnd := c.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
 	if checksEnd {
@@ -126,7 +125,7 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 	if response.Succeeded {
 		c.retained.observeRecord(record)
 		record.Revision, record.isStoredAsRetired, record.ExpiredHolders, record.RemovedHolders = result.revision, record.Retired, nil, nil
-		record.IsProvisional, record.RestoreID, record.IsReadOnly = false, "", false
+		record.IsReadOnly, record.IsUnsealed = false, false
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])
@@ -168,13 +167,17 @@ func buildStreamReads(stream string) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
 }
 
-func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (StreamRecord, error) {
+func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (record StreamRecord, err error) {
+	known := c.history.getHistory()
+	record = newAbsentRecord(stream, known.position.Generation.NumberFloor)
 	for _, response := range responses {
 		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
-			return decodeStream(entries[0])
+			record, err = decodeStream(entries[0])
+			break
 		}
 	}
-	return newAbsentRecord(stream, c.GetPosition().Generation.NumberFloor), nil
+	record.ColdStartFloor = known.coldStartFloor
+	return record, err
 }
 
 func newAbsentRecord(stream string, floor uint64) StreamRecord {

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,17 +66,10 @@ func (c *Client) ListTakedowns(ctx context.Context) (map[string]Takedown, error)
 }
 
 // clearNeedsKey fails if record succeeds a takedown and the stream has no new key. An upload that was
-// authorized before the takedown could otherwise start a broadcast after it. It also fails while a restore
-// awaits servers, which may know of further ended broadcasts.
+// authorized before the takedown could otherwise start a broadcast after it.
 func (c *Client) clearNeedsKey(ctx context.Context, record *StreamRecord) error {
 	if !record.NeedsKey {
 		return nil
-	}
-	if floor := c.GetPosition().Generation.NumberFloor; floor > 0 {
-		result, err := c.reads.commitOperations(ctx, record.Stream, buildAwaitedCount(floor))
-		if err != nil || result.responses[0].GetResponseRange().Count > 0 {
-			return fmt.Errorf("start stream %q after its takedown: %w", record.Stream, cmp.Or(err, ErrServersAwaited))
-		}
 	}
 	err := c.LoadKey(ctx, record.Stream)
 	if key, _ := c.keys.getEntry(record.Stream); err == nil && key.Digest == nil {

@@ -64,16 +64,15 @@ func (c *Client) commitMembership(ctx context.Context, mode accessMode, operatio
 	if result, err := c.commitAtPosition(ctx, mode, operations...); !errors.Is(err, ErrHistoryLost) {
 		return result, err
 	}
-	response, err := c.endpoints.commitOperations(ctx, operations...)
-	if err != nil {
-		return transactionResult{}, err
-	}
-	return transactionResult{responses: response.Responses, revision: response.Header.Revision}, nil
+	return c.commitUnverified(ctx, operations...)
 }
 
 // commitAtPosition applies operations if etcd has this node's position and no fence.
 func (c *Client) commitAtPosition(ctx context.Context, mode accessMode, operations ...clientv3.Op) (transactionResult, error) {
 	known := c.history.getHistory()
+	if known.fence.ID != "" {
+		return transactionResult{}, c.CheckHistoryIntact()
+	}
 	if known.loss != nil {
 		return transactionResult{}, known.loss
 	}
@@ -89,7 +88,7 @@ func (c *Client) commitIfContinued(ctx context.Context, position Position, mode 
 		writer := c.getWriter()
 		operations = append(operations, clientv3.OpPut(writer.getKey(), ""), clientv3.OpPut(lastWriterKey, encodeValue(writer)))
 	}
-	operations = append(operations, clientv3.OpGet(lastWriterKey))
+	operations = append(operations, clientv3.OpGet(coldStartKey), clientv3.OpGet(lastWriterKey))
 
 	type answer struct {
 		*clientv3.TxnResponse
@@ -115,6 +114,11 @@ func (c *Client) commitIfContinued(ctx context.Context, position Position, mode 
 		return transactionResult{}, c.recordLoss(fmt.Errorf("etcd at revision %d is fenced or lacks the position %+v of node %q: %w",
 			revision, position, c.self.Load().ID, ErrHistoryLost))
 	}
+	coldStartFloor, err := decodeRead[uint64](response.Responses[len(operations)-2])
+	if err != nil {
+		return transactionResult{}, err
+	}
+	c.history.updateHistory(func(known *history) { known.coldStartFloor = coldStartFloor })
 	result := transactionResult{responses: response.Responses, revision: revision, isRepeated: attemptCount.Load() > 1}
 	if trustedAt := response.answeringSince.Add(FencingDelay); startedAt.Before(trustedAt) {
 		result.recheckAt = trustedAt

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
@@ -53,6 +55,8 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			writeMembers(t, h, client)
 			(&collector{client, time.Now()}).collectAfterDays(t, 0, 30)
 			h.checkReplay("a garbage collection")
+			_ = metadata.RaiseColdStartFloor(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
+			h.checkReplay("a cold start")
 			stop()
 			writeRestores(t, h, client.GetPosition())
 			checkAllKeysWereWritten(t, h)
@@ -142,18 +146,18 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 	}
 	stop()
 	for _, step := range []string{"the restore of a fenced etcd", "the restore of an intact etcd"} {
-		restore := func() error {
-			_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
-			return err
-		}
-		h.withholdWrite(restore)
-		requireSuccess(t, restore())
-		h.checkReplay(step)
+		request := func() error { return h.maintenance.RequestRestore(t.Context(), time.Now(), backup) }
+		h.withholdWrite(request)
+		requireSuccess(t, request())
 		h.retained = metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "former"}, Ends: []metadata.EndedBroadcast{{Stream: "held", Hash: 7}}}
 		client, stop := h.startNode("a", position)
-		requireSuccess(t, client.FinishWriteBack(t.Context()))
-		_, err := client.ReleaseAwaitedServer(t.Context(), "former")
+		requireSuccess(t, client.ReportRecords(t.Context()))
+		stop()
+		requireSuccess(t, h.maintenance.RemoveFormerServers(t.Context(), "former"))
+		_, err := h.maintenance.FinishRestore(t.Context())
 		requireSuccess(t, err)
+		h.checkReplay(step)
+		client, stop = h.startNode("a", position)
 		for _, stream := range []string{"lost", "removed"} {
 			requireSuccess(t, listStreamCommands()["takedown"](t.Context(), client, stream))
 		}

@@ -3,16 +3,14 @@ package metadata_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/peer/peertest"
 )
 
@@ -41,9 +39,7 @@ func TestWriteBackRepeatsNoServerThatTheRestoreKnows(t *testing.T) {
 	for index := range 1200 {
 		servers = append(servers, cluster.NodeID(fmt.Sprint("server-", index)))
 	}
-	etcd := metadatatest.StartEmptyEtcd(t, 1)
-	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: servers[:1199]})
-	requireSuccess(t, err)
+	etcd := requestRestore(t, servers[:1199]...)
 	options := etcd.NewOptions(t, newMember(servers[0]))
 	options.RetainedHistory.Servers = servers
 	client := newClient(t, options)
@@ -51,11 +47,9 @@ func TestWriteBackRepeatsNoServerThatTheRestoreKnows(t *testing.T) {
 	client.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return writeCountingKV{next, &putCount} })
 	peertest.StartService(t, client.Run)
 	requireSuccess(t, client.WaitForRegistration(t.Context()))
-	requireSuccess(t, client.FinishWriteBack(t.Context()))
+	requireSuccess(t, client.ReportRecords(t.Context()))
 	if actual := putCount.Load(); actual > 100 {
 		t.Errorf("the server has sent %d writes, expected far fewer than the %d servers", actual, len(servers))
 	}
-	if isAwaited, err := client.ReleaseAwaitedServer(t.Context(), servers[1199]); err != nil || !isAwaited {
-		t.Errorf("the server that the backup lacks is awaited: %v, %v; expected true", isAwaited, err)
-	}
+	checkMissingServers(t, etcd, slices.Sorted(slices.Values(servers[1:]))...)
 }

@@ -33,7 +33,7 @@ func (p policyStore) MergePolicy(stream string, policy access.Policy) {
 func (s *server) renewLeases(ctx context.Context) error {
 	s.leases.RenewFromEtcd(ctx, func(ctx context.Context) error {
 		err := s.metadata.ConfirmAccessPolicy(ctx)
-		if !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() {
+		if !s.process.areTakedownsRecovered.Load() && s.metadata.IsHistoryLost() {
 			return errors.New(recoveryWarning)
 		}
 		if errors.Is(err, metadata.ErrHistoryLost) && s.process.areTakedownsRecovered.Load() {

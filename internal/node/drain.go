@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -61,22 +59,10 @@ func (s *server) GetState() api.NodeState {
 }
 
 func (s *server) checkHealth() error {
-	state := s.GetState()
-	// The failure keeps a rolling restart from stopping the servers that still serve. Without any, it
-	// would only keep a script that starts one server at a time from starting the awaited ones.
-	if state == api.NodeRecovering && s.isRecovering() && !s.hasOtherServingServer() {
-		state = s.keyring.GetState()
-	}
-	if state != api.NodeServing {
+	if state := s.GetState(); state != api.NodeServing {
 		return errors.New("server is " + string(state))
 	}
 	return nil
-}
-
-func (s *server) hasOtherServingServer() bool {
-	return slices.ContainsFunc(s.metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions), func(other cluster.Member) bool {
-		return other.ID != s.self.ID && other.Live && other.AcceptsClients()
-	})
 }
 
 // runDrain hands over viewers, ownership and the window once the drain has started. It has no timeout: the

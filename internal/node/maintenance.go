@@ -1,8 +1,11 @@
 package node
 
 import (
+	"log/slog"
+
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/peer"
 )
 
 // OpenMaintenance reaches etcd with the credentials of a node. The caller must close the result.
@@ -21,5 +24,9 @@ func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) 
 	if err != nil {
 		return nil, err
 	}
-	return metadata.NewMaintenance(metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP})
+	options := metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP}
+	if settings.EtcdTLS.CAFile == "" {
+		options.IsRunning = newBootProbe(peer.Options{Self: "maintenance", Secrets: keys.secrets, Dial: dialTCP, Logger: slog.Default()})
+	}
+	return metadata.NewMaintenance(options)
 }

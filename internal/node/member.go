@@ -32,8 +32,6 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 	uploads  *health.Tracker
-	// dialMember also reaches a node that the roster lacks.
-	dialMember func(ctx context.Context, member cluster.Member, protocol string) (net.Conn, error)
 
 	connections   *httpserver.ConnectionTable
 	cpuQueue      *idle.Queue
@@ -106,12 +104,10 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if err := m.connectCluster(ctx, settings, own); err != nil {
 		return nil, err
 	}
-	generations := newGenerationGuard(m.metadata)
 	m.privacy, err = privacy.NewPolicy(privacy.Options{
 		Self: m.self, Metadata: m.metadata, ClusterSecrets: m.secrets, DataDirectory: own.dataDirectory, Logger: m.Logger,
 	})
-	m.addServices(m.privacy.Run, generations.waitForRestore)
-	m.addServices(m.sendRestoreNotices, func(ctx context.Context) error { return m.receiveRestoreNotices(ctx, generations) })
+	m.addServices(m.privacy.Run)
 	return m, err
 }
 
@@ -143,7 +139,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	if err != nil {
 		return err
 	}
-	peerOptions.Roster, m.dialMember = m.metadata, peerOptions.DialMember
+	peerOptions.Roster = m.metadata
 	m.network = peer.NewNetwork(peerOptions)
 	m.registerMetrics()
 	m.registerCertificateMetrics(m.Metrics)

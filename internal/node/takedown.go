@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"bitlark.example/bitlark/internal/admin"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -71,28 +73,30 @@ func (s *server) followTakedowns(dataDirectory string) {
 
 // recoverTakedowns merges the takedowns that etcd has lost from the other servers.
 func (s *server) recoverTakedowns() {
-	if len(s.metadata.GetRetainedHistory().Servers) == 0 { // A recovery in the fence has awaited no former server, but the restore names them.
-		s.process.areTakedownsRecovered.Store(false)
-	}
-	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsRecoveryPending() }
+	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsHistoryLost() }
 	transport := s.network.NewHTTPTransport(admin.Protocol)
 	recovery := admin.TakedownRecovery{
-		Self: s.self, ListServers: s.metadata.ListRecoveryServers, Table: s.takedowns, Transport: transport,
+		Self: s.self, ListServers: s.listRecoveryServers, Table: s.takedowns, Transport: transport,
 		IsComplete: &s.process.areTakedownsRecovered,
 	}
 	s.addServices(func(ctx context.Context) error {
 		defer transport.CloseIdleConnections()
-		err := recovery.Run(ctx)
-		if recovery.IsComplete.Load() && s.metadata.IsRecoveryPending() && s.takedowns.waitUntilSaved(ctx) == nil {
-			s.metadata.FinishRecovery()
-		}
-		return err
+		return recovery.Run(ctx)
 	})
 }
 
 // mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the floor.
 func (s *server) mayBeTakenDown(number uint64) bool {
 	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.NumberFloor)
+}
+
+// listRecoveryServers returns the servers that may have takedowns which etcd lacks.
+func (s *server) listRecoveryServers(context.Context) ([]cluster.Member, error) {
+	if err := s.metadata.CheckFormerServersReported(); err != nil || !s.metadata.IsHistoryLost() {
+		return nil, err
+	}
+	servers := slices.Clone(s.metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions))
+	return slices.DeleteFunc(servers, func(server cluster.Member) bool { return !server.Live }), nil
 }
 
 // waitUntilSaved returns nil once the disk has each entry that the key table has at the call.

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/devcluster"
-	"bitlark.example/bitlark/internal/jsonfile"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -82,8 +80,8 @@ func (c *Cluster) ReplaceDisk(id, snapshot string) {
 	c.checkError(os.CopyFS(c.GetNode(id).DataDir, os.DirFS(snapshot)))
 }
 
-// RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy. It also accepts a server that has
-// recorded a loss of etcd's data, because that one may await servers which the test starts later.
+// RestartNodes starts the stopped nodes ids again, and waits until all of them are healthy. It also accepts a
+// recovering server, because that one may await servers which the test starts later.
 func (c *Cluster) RestartNodes(ids ...string) {
 	c.t.Helper()
 	processes := make([]*subprocess.Process, len(ids))
@@ -98,11 +96,7 @@ func (c *Cluster) RestartNodes(ids ...string) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
 	defer cancel()
 	for index, id := range ids {
-		isRecoveryPending := func() bool {
-			history, _ := jsonfile.ReadValue[metadata.RetainedHistory](filepath.Join(c.GetFlag(id, "data-dir"), "retained-history.json")) // It may not exist yet.
-			return history.IsRecoveryPending
-		}
-		if err := devcluster.WaitUntilStarted(ctx, c.GetNode(id).URL, processes[index], isRecoveryPending); err != nil {
+		if err := devcluster.WaitUntilStarted(ctx, c.GetNode(id).URL, processes[index], true); err != nil {
 			c.t.Fatalf("restart node %q: %v", id, err)
 		}
 	}

@@ -1,12 +1,27 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
 )
+
+// startUnfinishedRestore runs the restore command with argument, and requires that it names exactly missingIDs. It returns their list.
+func startUnfinishedRestore(t *testing.T, c *testcluster.Cluster, argument string, missingIDs ...string) string {
+	t.Helper()
+	missing := strings.Join(slices.Sorted(slices.Values(missingIDs)), ",")
+	output := c.RunCommand("etcd", "restore", "--etcd-endpoints="+c.GetFlag(etcdID, "client-url"), argument)
+	if !strings.Contains(output, "has NOT finished") || !strings.Contains(output, "\n"+missing+"\n") {
+		t.Fatalf("output of the restore = %q, expected it to wait for %s", output, missing)
+	}
+	return missing
+}
 
 func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	t.Parallel()
@@ -28,8 +43,17 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	waitForHistoryLostGaugeOf(t, c, survivors, 1)
 	listURL := c.DirectoryURLs[0] + "/v1/admin/streams"
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, listURL, c.AdminToken, "")
-	c.RunCommand("etcd", "restore", "--without-backup")
-	waitForHistoryLostGaugeOf(t, c, survivors, 0)
+	missing := startUnfinishedRestore(t, c, "--without-backup", holders.Owner, holders.Backup)
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		_, upload, _ := requestStatus(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/new/broadcasts/a/segments/0", key, []byte("x"))
+		_, join, _ := requestStatus(t.Context(), http.MethodGet, c.DirectoryURLs[0]+"/v1/streams/new/live", "", nil)
+		for _, answer := range []string{c.RunCommand("status"), string(upload), string(join)} {
+			if !strings.Contains(answer, "no report from "+missing+": start each, or run `bitlark remove") {
+				return fmt.Errorf("%q does not name %s and the operator's step", answer, missing)
+			}
+		}
+		return nil
+	})
 
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.DirectoryURLs[0]+"/v1/streams/chess/live", "", "")
 	for _, url := range []string{listURL, listURL + "/chess/health"} {
@@ -41,6 +65,9 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 		}
 	}
 	c.RestartNodes(holders.Owner)
+	c.CheckCommandFails("holds its etcd lease", "etcd", "restore", "--continue", "--remove-stopped="+missing)
+	c.CheckCommandFails("no former server has that id", "etcd", "restore", "--continue", "--remove-stopped=misspelled,"+holders.Backup)
+	startUnfinishedRestore(t, c, "--continue", holders.Backup) // The refused commands have removed nothing.
 	c.RunCommand("remove", holders.Backup)
 	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 0); actual.Number != saved.Number {
 		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)

@@ -44,7 +44,7 @@ func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
 		{"takedown", "restore"},
 		{"takedown", "restore", "takedown"},
 		{"kill holders", "takedown", "restore", "start holders"},
-		{"kill holders", "restore", "unconfirmed takedown", "start holders"},
+		{"kill holders", "restore", "refused takedown", "start holders", "takedown"},
 	} {
 		t.Run(strings.Join(steps, ","), func(t *testing.T) {
 			t.Parallel()
@@ -61,20 +61,21 @@ func TestBroadcastStaysEndedAcrossATakedownAndARestore(t *testing.T) {
 					for _, id := range []string{stream.Owner, stream.Backup} {
 						waitForHeldStream(t, c, id, "show", stoppedIDs != nil)
 					}
-				case "unconfirmed takedown":
+				case "refused takedown":
 					waitForStatus(t, http.StatusServiceUnavailable, http.MethodDelete, c.DirectoryURLs[0]+"/v1/admin/streams/show", c.AdminToken, "")
-					waitForUploadStatus(t, c, http.StatusUnauthorized, "show", key, "ended", 1)
 				case "kill holders":
 					stoppedIDs = []string{stream.Owner, stream.Backup}
 					c.KillNode(stream.Owner)
 					c.KillNode(stream.Backup)
 				case "start holders":
 					c.RestartNodes(stoppedIDs...)
+					stoppedIDs = nil
+					waitForHistoryLostGauge(t, c, 0)
 				case "restore":
 					runningIDs := listMembersExcept(c, stoppedIDs...)
 					switchEtcdVolume(t, c, t.TempDir(), runningIDs, 1)
 					c.RunCommand("etcd", "restore", backupPath)
-					waitForHistoryLostGaugeOf(t, c, runningIDs, 0)
+					waitForHistoryLostGaugeOf(t, c, runningIDs, min(len(stoppedIDs), 1))
 				}
 			}
 			key = c.CreateKey("show")

@@ -13,7 +13,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 )
@@ -88,9 +87,10 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, i
 	}
 
 	if isRestartedTwice {
+		startUnfinishedRestore(t, c, "--continue", otherServers...)
 		c.KillNode(holder.ID)
 		c.RestartNodes(otherServers...)
-		waitForStatus(t, http.StatusNotFound, http.MethodGet, c.GetNode(otherServers[0]).URL+"/v1/streams/unknown/segments/9000000000000000", "", "") // No server is awaited.
+		waitForHistoryLostGaugeOf(t, c, otherServers, 0)
 		c.RestartNodes(holder.ID)
 	} else {
 		c.RestartNodes(otherServers...)
@@ -141,17 +141,7 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 			}
 			c.RestartNodes(outdated...)
 			if variant == "empty disk through the restore" {
-				emptyServer := outdated[1-slices.Index(outdated, stream.Backup)]
-				waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(emptyServer).URL+"/healthz", "", "")
-				c.RunCommand("etcd", "restore", backupPath)
-				waitForStateFile(t, c, emptyServer, "retained-history.json", "number_floor", true)
-				testwait.WaitUntil(t, 45*time.Second, func() error {
-					status, body, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(emptyServer).URL+"/v1/streams/show/segments/1", "", nil)
-					if !strings.Contains(string(body), "urn:bitlark:unavailable") {
-						return fmt.Errorf("segment 1 = %d %s, expected the refusal of a recovering server", status, body)
-					}
-					return nil
-				})
+				startUnfinishedRestore(t, c, backupPath, stream.Owner)
 			}
 			for _, id := range slices.Repeat(outdated, 2) {
 				if status, _, _ := requestStatus(t.Context(), http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", nil); status != http.StatusServiceUnavailable {
@@ -159,9 +149,6 @@ func TestTakedownThatOneStoppedServerHasOutlastsALossOfEtcd(t *testing.T) {
 				}
 			}
 			c.RestartNodes(stream.Owner)
-			if variant == "empty disk" || variant == "data-dir of 074a7c2" {
-				c.RunCommand("etcd", "restore", backupPath)
-			}
 			for _, id := range outdated {
 				waitForStatus(t, http.StatusGone, http.MethodGet, c.GetNode(id).URL+"/v1/streams/show/segments/1", "", "")
 			}
@@ -189,8 +176,7 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	survivors := append(c.ListIDs(cluster.RoleDirectory), holder.ID)
 	waitForHistoryLostGaugeOf(t, c, survivors, 1)
 	waitForSegmentStatus(http.StatusOK)
-	c.RunCommand("etcd", "restore", backupPath)
-	waitForHistoryLostGaugeOf(t, c, survivors, 0)
+	startUnfinishedRestore(t, c, backupPath, otherServers...)
 	waitForSegmentStatus(http.StatusOK)
 
 	c.KillNode(holder.ID)
@@ -210,7 +196,7 @@ func TestOnlyRemainingHostServesItsWindowAfterALossOfEtcd(t *testing.T) {
 	waitForSegmentStatus(http.StatusOK)
 }
 
-func TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes(t *testing.T) {
+func TestRecoveringServerFailsItsHealthCheckUntilEveryFormerServerHasReported(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
 	servers := c.ListIDs(cluster.RoleServer)
@@ -226,9 +212,9 @@ func TestRecoveringServerFailsItsHealthCheckOnlyWhileAnotherServes(t *testing.T)
 	c.RestartNodes(restarted.ID)
 	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, restarted.URL+"/healthz", "", "")
-	c.KillNode(running)
+	c.RestartNodes(stopped)
 	waitForStatus(t, http.StatusOK, http.MethodGet, restarted.URL+"/healthz", "", "")
-	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
+	waitForServerState(t, c, restarted.ID, api.NodeServing)
 }
 
 // Each server lacks a lease for an instant after etcd returns empty. Here one never gets it back.
@@ -252,11 +238,9 @@ func TestRecoveringServerFailsItsHealthCheckWhileAServerWithoutALeaseServes(t *t
 	c.RestartNodes(restarted.ID)
 	waitForServerState(t, c, restarted.ID, api.NodeRecovering)
 	waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(running).URL+"/healthz", "", "")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if status, _, _ := requestStatus(t.Context(), http.MethodGet, restarted.URL+"/healthz", "", nil); status == http.StatusOK {
-			t.Errorf("/healthz of %s = 200 while %s serves, expected 503", restarted.ID, running)
-		}
-	})
+	if status, _, _ := requestStatus(t.Context(), http.MethodGet, restarted.URL+"/healthz", "", nil); status == http.StatusOK {
+		t.Errorf("/healthz of %s = 200 while %s serves, expected 503", restarted.ID, running)
+	}
 }
 
 func TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery(t *testing.T) {
@@ -272,8 +256,6 @@ func TestOrdinaryStartOfADistantServerAfterARestoreIsNoRecovery(t *testing.T) {
 	c.RunCommand("etcd", "restore", backupPath)
 	c.RestartNodes(nodes...)
 	waitForStatus(t, http.StatusOK, http.MethodGet, c.GetNode(id).URL+"/healthz", "", "")
-	waitForStateFile(t, c, id, "retained-history.json", "number_floor", true)
-	waitForStateFile(t, c, id, "retained-history.json", "recovery_pending", false)
 	c.KillNode(id)
 
 	var delay atomic.Int64

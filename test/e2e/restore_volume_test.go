@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,8 +51,7 @@ func TestRestoreOnTheVolumeOfAnEarlierFenceKeepsTheNumberOfARetry(t *testing.T) 
 	c.KillNode(holders.Backup)
 	runningIDs := listMembersExcept(c, formerOwner, holders.Owner, holders.Backup)
 	switchEtcdVolume(t, c, wrongVolume, runningIDs, 1)
-	c.RunCommand("etcd", "restore", backupPath)
-	waitForHistoryLostGaugeOf(t, c, runningIDs, 0)
+	startUnfinishedRestore(t, c, backupPath, formerOwner, holders.Owner, holders.Backup)
 	c.RestartNodes(formerOwner)
 	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) { // A jump takes 10 s.
 		if actual := uploadShortSegment(t, c.GetNode(formerOwner).URL, key, "b", 0); actual.Status != http.StatusServiceUnavailable {
@@ -64,7 +64,7 @@ func TestRestoreOnTheVolumeOfAnEarlierFenceKeepsTheNumberOfARetry(t *testing.T) 
 	}
 }
 
-func TestBroadcastThatRunsDuringTheRestoreAwaitsNoStoppedServer(t *testing.T) {
+func TestBroadcastSavesWhileARestoreWaitsForAStoppedServer(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
 	key, backupPath := c.CreateKey("chess"), filepath.Join(t.TempDir(), "backup.json")
@@ -74,9 +74,15 @@ func TestBroadcastThatRunsDuringTheRestoreAwaitsNoStoppedServer(t *testing.T) {
 	stoppedID := slices.DeleteFunc(c.ListIDs(cluster.RoleServer), func(id string) bool { return id == holders.Owner || id == holders.Backup })[0]
 	c.KillNode(stoppedID)
 	switchEtcdVolume(t, c, t.TempDir(), listMembersExcept(c, stoppedID), 1)
-	c.RunCommand("etcd", "restore", backupPath)
+	startUnfinishedRestore(t, c, backupPath, stoppedID)
+	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 1); actual.Number != 2 {
+		t.Errorf("upload during the restore = %+v, expected number 2", actual)
+	}
+	if output := c.RunCommand("etcd", "restore", "--continue", "--remove-stopped="+stoppedID); !strings.Contains(output, "The restore has finished") {
+		t.Fatalf("output after the removal = %q, expected the end of the restore", output)
+	}
 	waitForHistoryLostGaugeOf(t, c, listMembersExcept(c, stoppedID), 0)
-	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 1); actual.Number <= 2 {
+	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 2); actual.Number <= 3 {
 		t.Errorf("upload = %+v, expected a number of the new generation", actual)
 	}
 }

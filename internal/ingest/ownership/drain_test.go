@@ -63,13 +63,14 @@ func TestRepairOfADrainUsesTheSourceThatIsNotBusy(t *testing.T) {
 	}
 }
 
-func TestTakenDownSegmentsBlockNoDrainWhileServersAreAwaited(t *testing.T) {
+func TestTakenDownSegmentsBlockNoDrainWhileTheRecordIsUnknown(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	holder, retired := sim.listHolders()[0], ownership.BuildTakedownRecord(sim.record)
-	sim.restoreProvisionally(retired)
+	sim.restoreRecord(retired)
+	sim.metadataDownUntil = sim.now.Add(time.Hour)
 	sim.runFor(10 * time.Second)
 	if holder.startDrain(); holder.isDrained() {
-		t.Fatal("the drain has ended without a takedown, expected that it waits for the provisional record")
+		t.Fatal("the drain has ended without a takedown, expected that it waits for the record")
 	}
 	isRemoved := func(_ string, number uint64) bool { return number <= retired.ExpiredThrough }
 	if handovers := holder.node.ListHandovers(sim.now, isRemoved); len(handovers) != 0 {

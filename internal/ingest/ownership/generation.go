@@ -18,8 +18,6 @@ type HeldStream struct {
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
-	// RestoreID, unless empty, names a restore during which Record was provably current. No epoch starts during a restore.
-	RestoreID string `json:"restore_id,omitempty"`
 	// IdleSince is the wall clock time since which the broadcast had not uploaded after IdleNumber, rounded up to
 	// idleSincePrecision. Both are zero unless the broadcast is overdue.
 	IdleSince  time.Time `json:"idle_since,omitzero"`
@@ -53,13 +51,9 @@ func confirmPresumedEnd(record *metadata.StreamRecord) {
 }
 
 func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
-	restoreID := ""
-	if s.provedAt.After(s.node.restoreSeenAt) {
-		restoreID = s.node.restoreID
-	}
 	held := HeldStream{
 		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough,
-		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision), RestoreID: restoreID,
+		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision),
 	}
 	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
 		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
@@ -70,20 +64,6 @@ func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
 // getWallTime follows a step of the wall clock since instant.
 func (n *Node) getWallTime(instant time.Time) time.Time {
 	return n.now.Add(instant.Sub(n.now)).UTC()
-}
-
-// HandleRestoreStart reports the ID of the restore that is running, if any. Its completion ends the Node.
-func (n *Node) HandleRestoreStart(now time.Time, id string) {
-	if n.beginEvent(now); id != n.restoreID {
-		n.restoreID, n.restoreSeenAt = id, now
-	}
-}
-
-// isKnownFinal reports whether the previous process has shown that no awaited server has a successor of record.
-// Epochs may have started after any other restore, which may have been interrupted.
-func (s *stream) isKnownFinal(record metadata.StreamRecord) bool {
-	held := s.heldBeforeStart
-	return held != nil && held.RestoreID != "" && held.RestoreID == record.RestoreID && held.Record.Epoch == record.Epoch
 }
 
 type streamNumber struct {

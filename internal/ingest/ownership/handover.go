@@ -40,7 +40,7 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 	var handovers []Handover
 	for _, s := range n.streams {
 		hasSegments := false
-		for key := range s.window.entries { // A restart finds removed entries in the log, and a provisional record deletes none.
+		for key := range s.window.entries { // A restart finds removed entries in the log.
 			if hasSegments = !isRemoved(s.name, key.number); hasSegments {
 				break
 			}

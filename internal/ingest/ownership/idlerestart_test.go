@@ -46,8 +46,7 @@ func TestRestartOfBothHoldersKeepsTheIdleTime(t *testing.T) {
 			sim.listHolders()[1].killProcess(20 * time.Second)
 		}, 11 * time.Second},
 		"restore": {func(sim *simulation) {
-			sim.restoreProvisionally(sim.record)
-			sim.record.IsProvisional = false
+			sim.restoreRecord(sim.record)
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

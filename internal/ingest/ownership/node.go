@@ -74,9 +74,6 @@ type Node struct {
 	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamNumber]*entry
-	// restoreID is the latest argument of HandleRestoreStart, which has first had it at restoreSeenAt.
-	restoreID     string
-	restoreSeenAt time.Time
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 

@@ -25,8 +25,8 @@ var holderFailures = map[string]func(sim *simulation, duration time.Duration){
 	},
 	"restart": (*simulation).restartHolders,
 	"restore": func(sim *simulation, duration time.Duration) {
-		sim.restoreProvisionally(sim.record)
-		sim.scheduleEvent(duration, func() { sim.record.IsProvisional = false })
+		sim.restoreRecord(sim.record)
+		sim.metadataDownUntil = sim.now.Add(duration)
 	},
 }
 

@@ -58,8 +58,7 @@ func TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered(t *testing.T) {
 		maps.DeleteFunc(entries, func(key segmentlog.Key, _ segmentlog.Entry) bool { return isReceipt(key) && key.Number == 2 })
 	}
 	backup.disk, backup.residue = disk{}, disk{}
-	sim.restoreProvisionally(sim.record)
-	sim.record.IsProvisional = false
+	sim.restoreRecord(sim.record)
 	sim.runFor(20 * time.Second)
 	outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
 	sim.requireNoViolation(t)
@@ -111,8 +110,7 @@ func TestRestoreContinuesABroadcastWhoseBackupHasLostItsDisk(t *testing.T) {
 	backup.disk, backup.residue = disk{}, disk{}
 	owner.submitRequest(newRequest("a", 1))
 	sim.runFor(4 * time.Second)
-	sim.restoreProvisionally(sim.record)
-	sim.record.IsProvisional = false
+	sim.restoreRecord(sim.record)
 	sim.runFor(20 * time.Second)
 	outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
 	sim.requireNoViolation(t)

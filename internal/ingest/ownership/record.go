@@ -18,8 +18,6 @@ const (
 // recordAccess tracks the reads and swaps of one stream record. At most one of each is in flight.
 type recordAccess struct {
 	known bool
-	// isProvisional is true while the reads give only a provisional record.
-	isProvisional bool
 	// verifiedAt is a time at which stream.record, or an earlier version of it, was current.
 	verifiedAt time.Time
 	// answeredAt is the completion time of the newest successful read or swap.
@@ -87,28 +85,12 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 	n.beginEvent(now)
 	s := n.streamsByName[name]
 	s.access.reading = false
-	switch {
-	case err != nil:
+	if err != nil {
 		s.handleMetadataError()
-	case record.IsProvisional && !s.isKnownFinal(record):
-		s.refuseRequests()
-		if s.access.isProvisional = true; len(s.window.entries) > 0 {
-			s.scheduleRead(recordRecheckDelay)
-		}
-	default:
+	} else {
 		s.handleMetadataAnswer(record, s.access.readStartedAt)
 	}
 	n.endEvent(s)
-}
-
-// refuseRequests answers for a provisional record. Adopting or succeeding that would expire the window and renumber retries.
-func (s *stream) refuseRequests() {
-	for _, request := range s.requests {
-		request.Respond(Outcome{Problem: newUnavailable(
-			"the record of stream %q may be on a server that has not started since the restore of etcd; start or remove all former servers, or wait up to %v",
-			s.name, metadata.WriteBackTime)})
-	}
-	s.requests = nil
 }
 
 func (s *stream) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {

@@ -1,7 +1,6 @@
 package ownership_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +9,18 @@ import (
 	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata"
 )
+
+// restoreRecord starts a generation with record. It restarts the running servers with their held streams.
+func (sim *simulation) restoreRecord(record metadata.StreamRecord) {
+	sim.store = store{numberFloor: restoredNumberFloor}
+	sim.record = record
+	sim.record.Revision, sim.record.Writer = 1, metadata.Writer{}
+	for _, s := range sim.servers {
+		if s.node != nil {
+			s.killProcess(0)
+		}
+	}
+}
 
 func TestHeldBroadcastIsRestoredAsEndedAfterTheRetention(t *testing.T) {
 	runScenarios(t, func(sim *simulation, owner, backup *server) {
@@ -27,8 +38,7 @@ func TestHeldBroadcastIsRestoredAsEndedAfterTheRetention(t *testing.T) {
 func TestPresumedEndIsFinalWithoutALaterRecord(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	held := sim.listHolders()[0].node.ListHeldStreams()[0]
-	sim.restoreProvisionally(held.BuildRestoredRecord(sim.now.Add(time.Hour)))
-	sim.record.IsProvisional = false
+	sim.restoreRecord(held.BuildRestoredRecord(sim.now.Add(time.Hour)))
 	sim.runFor(5 * time.Second)
 	problem := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1))).Problem
 	if problem == nil || problem.Type != api.ProblemBroadcastEnded || len(sim.record.EndedBroadcasts) != 1 || sim.record.PresumedEnd != 0 {
@@ -40,8 +50,7 @@ func TestRestoredBroadcastWithAKnownEndDoesNotStayLive(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	restored := sim.record
 	restored.EndedBroadcasts = []uint64{metadata.HashBroadcastID("a")}
-	sim.restoreProvisionally(restored)
-	sim.record.IsProvisional = false
+	sim.restoreRecord(restored)
 	if sim.runFor(3 * time.Second); sim.record.Live || sim.record.BroadcastID != "" || len(sim.record.EndedBroadcasts) != 1 {
 		t.Errorf("record 3 s after the restore = %+v, expected no broadcast and one end", sim.record)
 	}
@@ -49,37 +58,6 @@ func TestRestoredBroadcastWithAKnownEndDoesNotStayLive(t *testing.T) {
 		t.Errorf("retry = %+v, expected number 1", outcome)
 	}
 	sim.requireNoViolation(t)
-}
-
-func TestRetryKeepsItsNumberUntilItsRecordIsWrittenBack(t *testing.T) {
-	const floor = restoredNumberFloor
-	for name, isProvisional := range map[string]bool{"provisional record": true, "server that the restore does not know": false} {
-		t.Run(name, func(t *testing.T) {
-			sim := newSimulation(1, 1, 3)
-			sim.runFor(time.Second)
-			sim.waitForOutcome(sim.servers[0].submitRequest(newRequest("a", 0)))
-			held := sim.record
-			bystander := sim.listOtherServers(sim.findServer(held.Owner.ID), sim.findServer(held.Backup.ID))[0]
-			sim.hasLostData, sim.store = true, store{numberFloor: floor}
-			sim.record = metadata.StreamRecord{Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1, IsProvisional: isProvisional}
-			for _, s := range sim.listOtherServers(bystander) {
-				s.crashProcess(6 * time.Second)
-			}
-			bystander.startProcess()
-			if problem := sim.waitForOutcome(bystander.submitRequest(newRequest("a", 0))).Problem; problem == nil || problem.Type != api.ProblemUnavailable {
-				t.Fatalf("retry without a record = %v, expected 503", problem)
-			}
-			sim.record = held
-			sim.record.Revision, sim.record.Writer = 1, metadata.Writer{}
-			for range 5 {
-				sim.runFor(2 * time.Second)
-				bystander.node.InspectStream(sim.now, streamName)
-			}
-			if actual := sim.waitForOutcome(sim.findServer(sim.record.Owner.ID).submitRequest(newRequest("a", 0))); actual.Number != 1 || sim.violation != nil {
-				t.Errorf("retry = %+v, expected number 1:\n%s", actual, strings.Join(sim.trace, "\n"))
-			}
-		})
-	}
 }
 
 func TestSuspicionWhileTheMetadataStoreIsFullStopsNothing(t *testing.T) {

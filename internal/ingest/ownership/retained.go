@@ -32,7 +32,7 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool)
 func (s *stream) isRepairSource(key entryKey) bool {
 	self := s.node.self.ID
 	switch r, isInRange := s.record.FindRange(key.number); {
-	case s.isVacant() || s.access.isProvisional || s.window.entries[key] == nil:
+	case s.isVacant() || s.window.entries[key] == nil:
 		return false
 	case r.Unresolved:
 		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
@@ -42,17 +42,10 @@ func (s *stream) isRepairSource(key entryKey) bool {
 }
 
 // RankRetainers returns the servers that may store the unrecorded segments of stream. The first two that accept do.
-// All servers compute the same order, so the copies do not spread further, except that a holder of a provisional
-// record begins with both holders, which usually have the segments.
+// All servers compute the same order, so the copies do not spread further.
 func (n *Node) RankRetainers(stream string) []cluster.NodeID {
 	roster := n.membership.GetRoster()
 	members := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
-	if s := n.streamsByName[stream]; s != nil && s.access.isProvisional && s.heldBeforeStart != nil {
-		owner, _ := roster.GetMember(s.heldBeforeStart.Record.Owner.ID)
-		backup, _ := roster.GetMember(s.heldBeforeStart.Record.Backup.ID)
-		others := slices.DeleteFunc(members, func(member cluster.Member) bool { return member.ID == owner.ID || member.ID == backup.ID })
-		members = append([]cluster.Member{owner, backup}, others...)
-	}
 	var domains []string
 	var preferred, others []cluster.NodeID
 	for _, member := range members {

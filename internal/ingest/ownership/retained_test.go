@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // listServersWithNumber returns the running servers that serve number.
@@ -19,7 +21,7 @@ func (s *server) replaceDisk() {
 	s.startProcess()
 }
 
-// The copies are made while the record is provisional. No holder knows of them, and both holders are then lost.
+// The copies are made after a restore that lacks the record, and a second restore has it. No holder knows of them, and both holders are then lost.
 func TestCopiesOutsideTheRestoredRecordStayOnTwoServers(t *testing.T) {
 	for name, isClosed := range map[string]bool{"unresolved range": false, "closed range": true} {
 		t.Run(name, func(t *testing.T) {
@@ -32,11 +34,13 @@ func TestCopiesOutsideTheRestoredRecordStayOnTwoServers(t *testing.T) {
 			}
 			holders := sim.listHolders()
 			holders[1].killProcess(time.Hour)
-			sim.restoreProvisionally(sim.record)
+			held, floor := sim.record, uint64(restoredNumberFloor)
+			sim.restoreRecord(metadata.StreamRecord{Stream: streamName, Retired: true, Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1})
 			sim.scheduleEvent(time.Second, sim.repairUnrecorded)
 			sim.runFor(30 * time.Second)
 			holders[0].killProcess(time.Hour)
-			sim.record.IsProvisional = false
+			sim.restoreRecord(held)
+			sim.runFor(time.Second)
 			sim.listOtherServers(append(holders, sim.listServersWithNumber(1)...)...)[0].node.InspectStream(sim.now, streamName)
 			for lossCount := range 4 {
 				sim.runFor(time.Minute)
@@ -56,8 +60,7 @@ func TestRestoreCopiesNoSegmentThatItsHoldersRepair(t *testing.T) {
 	formerOwner.startDrain()
 	sim.runFor(5 * time.Second)
 	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
-	sim.restoreProvisionally(sim.record)
-	sim.record.IsProvisional = false
+	sim.restoreRecord(sim.record)
 	if sim.runUntil(time.Minute, func() bool {
 		return slices.ContainsFunc(sim.servers, func(s *server) bool {
 			return s.node != nil && len(s.node.ListUnrecorded(func(string, uint64) bool { return false })) > 0

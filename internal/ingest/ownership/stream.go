@@ -205,8 +205,7 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 		return
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
-	record.ExpiredHolders, record.IsProvisional, record.RestoreID, s.access.isProvisional = nil, false, "", false
-	record.RemovedHolders = nil
+	record.ExpiredHolders, record.RemovedHolders = nil, nil
 	confirmPresumedEnd(&record)
 	previous, wasKnown := s.record, s.access.known
 	if record.Epoch != previous.Epoch {
@@ -236,9 +235,6 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.role, s.roleRevision = roleBackup, record.Revision
 	}
 
-	if record.Epoch <= s.node.numberFloor && previous.ExpiredThrough == s.node.numberFloor && previous.Owner.ID == "" {
-		s.window.expiredThrough = 0 // A holder has replaced the record that a restore had left without a window.
-	}
 	if s.role != roleNone && (!s.isNamedIn(previous) || record.Epoch > previous.Epoch+1) {
 		s.restartRetention()
 	}

@@ -241,6 +241,10 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	}
 	floor := s.node.numberFloor // A restored record may be older than the lost ones.
 	next.Epoch, next.FirstNumber = max(next.Epoch, floor+1), max(next.FirstNumber, floor+1)
+	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
+	if next.IsUnsealed = s.recovery != nil || s.isVacant(); next.IsUnsealed {
+		next.FirstNumber = max(next.FirstNumber, previous.ColdStartFloor+1)
+	}
 
 	duration := next.Tail.Duration
 	next.BitrateBps = cmp.Or(s.bitrateChange.bitrateBps, next.BitrateBps)

@@ -17,7 +17,7 @@ import (
 func (m *Member) admitPeer(ctx context.Context, peer peerMember, identity *tls.Config, dial DialFunc, recordResult func(error)) {
 	defer m.Server.MendPeer(peer.id)
 	for ok := true; ok; ok = timing.SleepFor(ctx, pollInterval) {
-		// An empty member, and one of 074a7c2, answer nothing else before their first quorum.
+		// An empty member answers nothing else before its first quorum.
 		isRunning := isRaftListening(ctx, peer.peerURL, identity, dial)
 		state, err := metadata.ReadMemberState(ctx, m.newLocalKV())
 		if err != nil {

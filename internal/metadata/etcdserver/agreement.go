@@ -109,6 +109,9 @@ func (m *Member) waitUntilServing(ctx context.Context) error {
 	if err := m.agreement.waitForMajority(ctx); err != nil {
 		return err
 	}
+	if err := m.finishColdStart(ctx); err != nil {
+		return err
+	}
 	return m.admitCaller(ctx)
 }
 
@@ -121,7 +124,7 @@ func isExempt(ctx context.Context, method string) bool {
 // holdRequest is a gRPC interceptor. It also holds the response, because a request can outlast the history in which it arrived.
 func (m *Member) holdRequest(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if isExempt(ctx, info.FullMethod) {
-		return handler(ctx, request)
+		return m.answerExemptRequest(ctx, request, handler)
 	}
 	if err := m.waitUntilServing(ctx); err != nil {
 		return nil, err

@@ -14,6 +14,9 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/batching"
@@ -44,6 +47,7 @@ type Member struct {
 	directoryLock *fileutil.LockedFile
 	agreement     *agreement
 	divergence    chan error
+	coldStart     coldStart
 	// uncheckedPeers get no raft message until admitPeer has checked them. It is immutable after the start.
 	uncheckedPeers []peerMember
 	// refusedEndpointCount is that of the last caller that admitCaller has refused.
@@ -100,7 +104,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	if err != nil {
 		return nil, err
 	}
-	compatibleURLs, err := volume.checkRunningMembers(clusterTLS, dial)
+	compatibleURLs, hasQuorum, err := volume.checkRunningMembers(clusterTLS, dial)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +147,8 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	options.WarningUnaryRequestDuration = 5 * time.Second
 	options.LogLevel = "error"
 	member := &Member{started: make(chan struct{}), directoryLock: lock, agreement: newAgreement(), divergence: make(chan error, 1)}
+	member.coldStart.lock = semaphore.NewWeighted(1)
+	member.coldStart.isPending.Store(!hasQuorum && wal.Exist(datadir.ToWALDir(options.Dir)))
 	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),

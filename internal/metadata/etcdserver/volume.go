@@ -73,8 +73,8 @@ func readVolumeState(etcdDirectory string) (volumeState, error) {
 }
 
 // checkRunningMembers returns the client URLs of members that may have the history of v. Unless a majority has it, the
-// error is ErrOtherHistoryRuns if a member that answers has another one.
-func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (compatibleURLs []string, conflict error) {
+// error is ErrOtherHistoryRuns if a member that answers has another one. hasQuorum is true if one of them has a quorum without this member.
+func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (compatibleURLs []string, hasQuorum bool, conflict error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	type result struct {
@@ -97,10 +97,10 @@ func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (c
 			agreeingCount++
 		}
 		if 2*agreeingCount > len(v.PeerClientURLs)+1 {
-			return compatibleURLs, nil
+			return compatibleURLs, true, nil
 		}
 	}
-	return compatibleURLs, conflict
+	return compatibleURLs, agreeingCount > 1, conflict
 }
 
 // isCompatible reports whether result, which checkRunningMember has returned, is an answer that shows no other history.

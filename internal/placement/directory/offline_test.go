@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/placement"
 )
 
@@ -50,19 +49,6 @@ func TestServerConfirmsAnOfflineStreamFarFromEtcd(t *testing.T) {
 		f.metadata.stopEtcd()
 		expectOffline(placement.RouteRequest{Stream: "unknown"}, placement.ErrStreamUnconfirmed, false)
 		expectOffline(placement.RouteRequest{Stream: "ended"}, placement.ErrStreamUnconfirmed, false)
-	})
-}
-
-func TestOnlyAStreamFromBeforeARestoreWaitsForItsServers(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		f.metadata.setStream("ended", false) // Its epoch is 3.
-		for numberFloor, expected := range map[uint64]int{2: http.StatusNotFound, 3: http.StatusServiceUnavailable} {
-			f.metadata.mutex.Lock()
-			f.metadata.err = metadata.AwaitedError{NumberFloor: numberFloor}
-			f.metadata.mutex.Unlock()
-			f.lookUp("http://east-directory-0/v1/streams/ended/live", expected)
-			f.lookUp("http://east-directory-0/v1/streams/unknown/live", http.StatusServiceUnavailable)
-		}
 	})
 }
 

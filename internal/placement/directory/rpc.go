@@ -70,10 +70,10 @@ func (r *rpcServer) RouteViewer(ctx context.Context, request *directorypb.RouteR
 		barrierErr = r.options.Metadata.WaitForStreamWatch(ctx) // After an error, the server confirms each such stream by LocateStream.
 	}
 	now := time.Now()
-	response := r.answerRouteRequest(now, request, r.isConfirmed(request.Stream, barrierErr))
+	response := r.answerRouteRequest(now, request, barrierErr == nil)
 	response.Batch = make([]*directorypb.RouteResponse, len(request.Batch))
 	for index, batched := range request.Batch {
-		response.Batch[index] = r.answerRouteRequest(now, batched, r.isConfirmed(batched.Stream, barrierErr))
+		response.Batch[index] = r.answerRouteRequest(now, batched, barrierErr == nil)
 	}
 	return response, nil
 }

@@ -46,7 +46,7 @@ func (s *Service) deleteLocation(stream string) {
 // waitForStreams returns once the watch has loaded the stream records, even if etcd has failed since.
 func (s *Service) waitForStreams(ctx context.Context) {
 	for ok := true; ok; ok = timing.SleepFor(ctx, warmUpPollInterval) {
-		if err := s.options.Metadata.WaitForStreamWatch(ctx); err == nil || errors.Is(err, metadata.ErrHistoryLost) || errors.Is(err, metadata.ErrServersAwaited) {
+		if err := s.options.Metadata.WaitForStreamWatch(ctx); err == nil || errors.Is(err, metadata.ErrHistoryLost) {
 			return
 		}
 		for range s.locations.Range {
@@ -67,18 +67,10 @@ func (s *Service) findLocation(stream string) *cluster.StreamLocation {
 func (s *Service) confirmLocation(ctx context.Context, stream string) (*cluster.StreamLocation, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if err := s.options.Metadata.WaitForStreamWatch(ctx); !s.isConfirmed(stream, err) {
+	if err := s.options.Metadata.WaitForStreamWatch(ctx); err != nil {
 		return s.findLocation(stream), fmt.Errorf("cannot tell whether stream %q is live: %w", stream, err)
 	}
 	return s.findLocation(stream), nil
-}
-
-// isConfirmed reports whether the watch has the current state of stream after WaitForStreamWatch has returned barrierErr.
-func (s *Service) isConfirmed(stream string, barrierErr error) bool {
-	if awaited, isAwaited := errors.AsType[metadata.AwaitedError](barrierErr); isAwaited {
-		return max(s.GetLocation(stream).Epoch, s.getTakedown(stream).Epoch) > awaited.NumberFloor
-	}
-	return barrierErr == nil
 }
 
 // recordTakedowns keeps the latest takedown of each stream, and deletes a location from before it.

@@ -116,9 +116,6 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 	}
 	a.fallbackCount.Inc()
 	record, readError := a.options.Metadata.GetStream(ctx, stream)
-	if readError == nil && record.IsProvisional && !record.Live {
-		readError = metadata.ErrServersAwaited
-	}
 	if readError != nil {
 		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", stream, errors.Join(err, readError))
 	}
