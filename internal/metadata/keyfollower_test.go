@@ -114,7 +114,9 @@ func TestRetainedTakedownRevokesItsKeyWithoutAComparableOrder(t *testing.T) {
 			k.runStepList("start loss fence stop restore start")
 			k.checkKeyResult("key", metadata.ErrInvalidKey)
 			k.volume = t.TempDir()
-			k.runStepList("key loss fence stop restore start")
+			k.runStep("key")
+			k.waitForRetention()
+			k.runStepList("loss fence stop restore start")
 			k.checkKeyResult(k.keys[0], nil)
 		})
 	}

@@ -25,8 +25,8 @@ func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) 
 		return nil, err
 	}
 	options := metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP}
-	if settings.EtcdTLS.CAFile == "" {
-		options.IsRunning = newBootProbe(peer.Options{Self: "maintenance", Secrets: keys.secrets, Dial: dialTCP, Logger: slog.Default()})
+	if settings.EtcdTLS.CAFile == "" { // etcdTLS is then the cluster's own identity, which peers use by default.
+		options.IsRunning = newBootProbe(peer.Options{Self: "maintenance", Secrets: keys.secrets, TLS: etcdTLS, Dial: dialTCP, Logger: slog.Default()})
 	}
 	return metadata.NewMaintenance(options)
 }

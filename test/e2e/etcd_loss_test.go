@@ -184,6 +184,7 @@ func TestRestoreBeforeAnyServerRunsKeepsNumbers(t *testing.T) {
 	c.RestartNodes(etcdID)
 	c.RunCommand("etcd", "restore", c.backupPath)
 	c.RestartNodes(ids...)
+	waitForHistoryLostGauge(t, c.Cluster, 0)
 	c.checkRestore(c.running)
 }
 

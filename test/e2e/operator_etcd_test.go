@@ -74,6 +74,7 @@ func TestRestoreNeverReusesANumber(t *testing.T) {
 			c.WipeDisk("server-0-1")
 		}
 		c.RestartNodes(members...)
+		waitForHistoryLostGauge(t, c, 0)
 
 		checkOldSegment := func() {
 			if round == 1 {

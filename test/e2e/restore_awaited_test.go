@@ -69,6 +69,7 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	c.CheckCommandFails("no former server has that id", "etcd", "restore", "--continue", "--remove-stopped=misspelled,"+holders.Backup)
 	startUnfinishedRestore(t, c, "--continue", holders.Backup) // The refused commands have removed nothing.
 	c.RunCommand("remove", holders.Backup)
+	waitForHistoryLostGaugeOf(t, c, append(survivors, holders.Owner), 0)
 	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "a", 0); actual.Number != saved.Number {
 		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)
 	}

@@ -65,8 +65,8 @@ func TestInitializationSectionWaitsAcrossARestore(t *testing.T) {
 				<-written.Done()
 			}
 			c.RunCommand("etcd", "restore", backupPath)
-			waitForLog("node started", 2)
 			c.RestartNodes(stoppedIDs...)
+			waitForLog("node started", 2)
 
 			for stream, runURL := range runURLs {
 				var saved struct{ Number uint64 }

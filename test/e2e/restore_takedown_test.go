@@ -77,7 +77,7 @@ func checkMissedRestriction(t *testing.T, expectedStatus int, isRestoredFirst, i
 	c.RestartNodes(holder.ID)
 	fetchStatus := func() int {
 		status, _, _ := requestStatus(t.Context(), http.MethodGet, holder.URL+"/v1/streams/show/segments/1", "", nil)
-		if status != http.StatusServiceUnavailable && status != expectedStatus {
+		if status != 0 && status != http.StatusServiceUnavailable && status != expectedStatus { // The end of the restore restarts the server.
 			t.Fatalf("segment 1 at %s = %d, expected 503 or %d", holder.ID, status, expectedStatus)
 		}
 		return status

@@ -59,6 +59,7 @@ func TestRestoreOnTheVolumeOfAnEarlierFenceKeepsTheNumberOfARetry(t *testing.T) 
 		}
 	}
 	c.RestartNodes(holders.Owner, holders.Backup)
+	waitForHistoryLostGauge(t, c, 0)
 	if actual := repeatUpload(t, c.DirectoryURLs[0], key, "b", 0); actual.Number != saved.Number {
 		t.Errorf("retry = %+v, expected number %d", actual, saved.Number)
 	}

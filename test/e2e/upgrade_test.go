@@ -76,6 +76,10 @@ func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *t
 		c.RunCommand("etcd", "restore", filepath.Join(fixture, "backup.json"))
 	}
 	c.RestartNodes(members...)
+	if isEtcdLost && commit != "61c0118" { // Neither their backups nor their data-dirs list the servers.
+		c.RunCommand("etcd", "restore", "--continue", "--remove-stopped=unknown-servers")
+	}
+	waitForHistoryLostGauge(t, c, 0)
 	return c, fixture
 }
 
