@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
@@ -28,7 +30,7 @@ type commandCluster struct {
 	etcd     *metadatatest.Etcd
 	metadata *metadata.Client
 	admin    *client.Admin
-	public   *http.ServeMux
+	public   http.Handler
 	server   http.Handler
 	// requests are all that the client has sent. Each function returns a new copy.
 	requests []func() *http.Request
@@ -41,12 +43,6 @@ func (*commandCluster) CheckLive(context.Context, string) error { return nil }
 func (c *commandCluster) StartDrainIfReplaceable(context.Context, int) error {
 	c.drainCount++
 	return nil
-}
-
-func (*commandCluster) RequireAdmin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(writer, api.AttachCommand(request))
-	})
 }
 
 func (c *commandCluster) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -72,15 +68,20 @@ func (c *commandCluster) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 func newCommandCluster(t *testing.T) *commandCluster {
-	c := &commandCluster{etcd: metadatatest.StartEtcd(t, 1), public: http.NewServeMux()}
+	c := &commandCluster{etcd: metadatatest.StartEtcd(t, 1)}
+	mux := accesstest.NewMux()
+	c.public = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Set("Authorization", "Bearer "+accesstest.AdminToken)
+		mux.ServeHTTP(writer, request)
+	})
 	c.metadata = c.etcd.StartClient(t, cluster.Member{ID: "directory", Role: cluster.RoleDirectory, BootID: 1})
-	New(Options{Transport: c, Metadata: c.metadata, Directory: c, Logger: slog.New(slog.DiscardHandler)}).RegisterRoutes(c.public)
-	c.public.Handle(api.RouteRotateKey, c.RequireAdmin(api.NewJSONHandler(func(request *http.Request) (result api.KeyResult, err error) {
+	New(Options{Transport: c, Metadata: c.metadata, Directory: c, Logger: slog.New(slog.DiscardHandler)}).RegisterRoutes(mux)
+	mux.Handle(api.RouteRotateKey, access.ClassAdmin, api.NewJSONHandler(func(request *http.Request) (result api.KeyResult, err error) {
 		result.Key, err = c.metadata.RotateKey(request.Context(), request.PathValue("stream"))
 		return result, err
-	})))
+	}))
 	var err error
-	if c.admin, err = client.NewAdmin(client.AdminOptions{DirectoryURLs: []string{"http://first", "http://second"}, Transport: c}); err != nil {
+	if c.admin, err = client.NewAdmin(client.AdminOptions{Token: accesstest.AdminToken, DirectoryURLs: []string{"http://first", "http://second"}, Transport: c}); err != nil {
 		t.Fatal(err)
 	}
 	return c

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -37,11 +38,13 @@ func TestTakedownSucceedsFarFromEtcdWithASilentBackup(t *testing.T) {
 	}
 	owner, links := new(fakeRecipient), silentBackupLinks{partitionedLinks{handlers: make(map[string]http.Handler)}}
 	links.handlers["owner"] = NewRevocationHandler(http.NotFoundHandler(), cluster.Member{ID: "owner"}, owner, links)
-	mux, recorder := http.NewServeMux(), httptest.NewRecorder()
+	mux, recorder := accesstest.NewMux(), httptest.NewRecorder()
 	New(Options{Metadata: Revoker{Client: client, Transport: links}, Directory: new(commandCluster), Logger: slog.New(slog.DiscardHandler)}).RegisterRoutes(mux)
 
 	requestTime.Store(int64(1200 * time.Millisecond))
-	mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodDelete, "/v1/admin/streams/show", nil))
+	request := httptest.NewRequest(http.MethodDelete, "/v1/admin/streams/show", nil)
+	request.Header.Set("Authorization", "Bearer "+accesstest.AdminToken)
+	mux.ServeHTTP(recorder, request)
 	if recorder.Code != http.StatusNoContent || !owner.isInformed.Load() {
 		t.Errorf("takedown = %d %s, and the owner is informed = %t; expected 204 and true", recorder.Code, recorder.Body, owner.isInformed.Load())
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
@@ -40,7 +41,6 @@ type Directory interface {
 	ListLiveStreams() []string
 	GetLookupCounts() map[string]uint64
 	ListTopStreams(limit int) []api.StreamAudience
-	RequireAdmin(next http.Handler) http.Handler
 }
 
 // Options configures a Service.
@@ -51,8 +51,10 @@ type Options struct {
 	Metadata  Metadata
 	Directory Directory
 	Node      Node
-	Uploads   *health.Tracker
-	Logger    *slog.Logger
+	// HasConfirmedPrivacy reports whether the registration of a server has every private stream.
+	HasConfirmedPrivacy func(cluster.Member) bool
+	Uploads             *health.Tracker
+	Logger              *slog.Logger
 	// IngressURLs are the base URLs of the ingresses in the region of Self.
 	IngressURLs []string
 }
@@ -69,7 +71,7 @@ type Service struct {
 func New(options Options) *Service { return &Service{options: options} }
 
 // RegisterRoutes adds the public routes, which need the admin token, to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+func (s *Service) RegisterRoutes(mux *access.Mux) {
 	for pattern, handler := range map[string]http.Handler{
 		api.RouteClusterStatus: api.NewJSONHandler(func(request *http.Request) (api.ClusterStatus, error) {
 			return s.clusterStatus.getValue(request.Context(), cacheLifetime, s.collectCluster), nil
@@ -83,7 +85,7 @@ func (s *Service) RegisterRoutes(mux *http.ServeMux) {
 		api.RouteCancelRaid:   newStreamHandler(commandTimeout, s.cancelRaid),
 		api.RouteTakeDown:     newStreamHandler(revocationTimeout, s.takeDownStream),
 	} {
-		mux.Handle(pattern, s.options.Directory.RequireAdmin(handler))
+		mux.Handle(pattern, access.ClassAdmin, handler)
 	}
 }
 

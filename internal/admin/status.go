@@ -137,7 +137,18 @@ func (s *Service) pollMembers(ctx context.Context, region string, timeout time.D
 	return status
 }
 
+const unconfirmedPrivacyWarning = "the current private-streams are not confirmed, and may play without a signature here; restore the link to etcd, or stop the server"
+
+// pollServer adds what only a directory node can tell to the server's own status.
 func (s *Service) pollServer(ctx context.Context, member cluster.Member) api.ServerStatus {
+	status := s.requestServerStatus(ctx, member)
+	if !s.options.HasConfirmedPrivacy(member) {
+		status.Warnings = append(status.Warnings, unconfirmedPrivacyWarning)
+	}
+	return status
+}
+
+func (s *Service) requestServerStatus(ctx context.Context, member cluster.Member) api.ServerStatus {
 	if member.Live {
 		if status, err := callNode[api.ServerStatus](ctx, s.options.Transport, http.MethodGet, member.ID, pathNode); err == nil {
 			return status

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
@@ -76,7 +77,6 @@ func (fakeNode) ListWarnings() []string                             { return nil
 func (fakeNode) StartDrainIfReplaceable(context.Context, int) error { return nil }
 func (fakeNode) CountReplicas() int                                 { return 0 }
 func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
-func (fakeNode) RequireAdmin(next http.Handler) http.Handler        { return next }
 func (fakeNode) GetLocation(stream string) cluster.StreamLocation {
 	return cluster.StreamLocation{Live: stream != offlineStream, Owner: "node-14"}
 }
@@ -106,7 +106,8 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 		uploads := health.NewTracker(self.ID, slog.New(slog.DiscardHandler))
 		if index < fleetRegionCount {
 			self.Role, nodes = cluster.RoleDirectory, append(nodes, fakeNode{fleet: f, viewerCounts: make(map[string]int)})
-			f.entry = New(Options{Self: self, Transport: f, Metadata: f, Directory: nodes[index], Node: nodes[index], Uploads: uploads})
+			f.entry = New(Options{Self: self, Transport: f, Metadata: f, Directory: nodes[index], Node: nodes[index], Uploads: uploads,
+				HasConfirmedPrivacy: func(cluster.Member) bool { return true }})
 			f.handlers[string(self.ID)] = f.entry.NewInternalHandler()
 		} else {
 			f.handlers[string(self.ID)], owners = NewServerHandler(self, fakeNode{}, uploads, prometheus.NewRegistry()), append(owners, uploads)
@@ -124,11 +125,11 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 			f.viewerCount++
 		}
 	}
-	mux := http.NewServeMux()
+	mux := accesstest.NewMux()
 	f.entry.RegisterRoutes(mux)
 	f.roster, f.handlers["public"] = cluster.NewRoster(members), mux
 	var err error
-	if f.admin, err = client.NewAdmin(client.AdminOptions{DirectoryURLs: []string{"http://public"}, Transport: f}); err != nil {
+	if f.admin, err = client.NewAdmin(client.AdminOptions{Token: accesstest.AdminToken, DirectoryURLs: []string{"http://public"}, Transport: f}); err != nil {
 		t.Fatal(err)
 	}
 	return f

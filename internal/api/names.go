@@ -90,8 +90,3 @@ func ParseStreamName(name string) (string, error) {
 
 // MaxHops is the value of QueryHops at which a server refuses a viewer instead of redirecting it.
 const MaxHops = 3
-
-// ListPlaybackRoutes returns the routes that deliver the media or the playlists of a stream.
-func ListPlaybackRoutes() []string {
-	return []string{RouteLive, RouteSegment, RouteHLSEntry, RouteHLSRewind, RouteHLSSession}
-}

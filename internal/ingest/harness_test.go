@@ -21,6 +21,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
@@ -215,11 +217,12 @@ func (o *fakeOrigin) getState() (segment.Info, segment.Proof) {
 
 type testServer struct {
 	*Service
-	index  int
-	disk   *memfs.FS
-	origin *fakeOrigin
-	mux    *http.ServeMux
-	stop   func()
+	index    int
+	disk     *memfs.FS
+	origin   *fakeOrigin
+	policies *accesstest.Policies
+	mux      *access.Mux
+	stop     func()
 }
 
 // testCluster runs real Services on in-memory networks and disks, inside a synctest bubble.
@@ -260,10 +263,11 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	}
 	logger := slog.New(slog.DiscardHandler)
 	network := peer.NewNetwork(c.fabric.NewOptions(self.ID))
-	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, mux: http.NewServeMux()}
+	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, policies: new(accesstest.Policies), mux: accesstest.NewMux()}
 	options := Options{
 		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		Self: self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
+		Leases: access.NewLeases(server.policies),
+		Self:   self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:           c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		UploadBudget:     requestbody.NewBudget(testMaxSegmentBytes),

@@ -19,6 +19,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
@@ -33,7 +35,7 @@ import (
 type hlsCluster struct {
 	ingest.HLSTestCluster
 	t          *testing.T
-	muxes      []*http.ServeMux
+	muxes      []*access.Mux
 	pending    sync.WaitGroup
 	keyVersion atomic.Int64
 	isEtcdDown atomic.Bool
@@ -49,7 +51,7 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 	ingest.RunWithHLSTestCluster(t, func(key string) error { return c.VerifyKey(t.Context(), "", key) }, func(t *testing.T, servers ingest.HLSTestCluster) {
 		c.t, c.HLSTestCluster = t, servers
 		for index := range 4 {
-			c.muxes = append(c.muxes, http.NewServeMux())
+			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
 				Ingest: c.GetService(index), Metadata: c, MaxSegmentBytes: 1 << 20, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),

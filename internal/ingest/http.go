@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/egress"
@@ -22,23 +23,22 @@ const keyCheckTimeout = 500 * time.Millisecond
 var errFetchEvicted = errors.New("another fetch has taken the memory of the response")
 
 // RegisterRoutes adds the publish and window routes to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
+func (s *Service) RegisterRoutes(mux *access.Mux) {
 	bodies := requestbody.NewReader(s.options.Metadata, keyCheckTimeout, s.options.MaxSegmentBytes, s.options.UploadBudget)
-	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
-		api.RouteUpload: func(writer http.ResponseWriter, request *http.Request) error {
-			return s.serveUpload(writer, request, bodies)
-		},
-		api.RouteOpenBroadcast: s.serveOpenBroadcast,
-		api.RouteEndBroadcast:  s.serveEndBroadcast,
-		api.RouteSegment:       s.serveSegment,
-	} {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+	addRoute := func(pattern string, class access.Class, serve func(http.ResponseWriter, *http.Request) error) {
+		mux.HandleFunc(pattern, class, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {
 				s.options.Uploads.RecordRejection(request, err)
 				api.WriteError(writer, err)
 			}
 		})
 	}
+	addRoute(api.RouteUpload, access.ClassPublisher, func(writer http.ResponseWriter, request *http.Request) error {
+		return s.serveUpload(writer, request, bodies)
+	})
+	addRoute(api.RouteOpenBroadcast, access.ClassPublisher, s.serveOpenBroadcast)
+	addRoute(api.RouteEndBroadcast, access.ClassPublisher, s.serveEndBroadcast)
+	addRoute(api.RouteSegment, access.ClassViewer, s.serveSegment)
 }
 
 func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request, bodies *requestbody.Reader) error {

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -137,7 +136,6 @@ type Service struct {
 
 // New indexes the segments of options.Log. The caller must call Run.
 func New(options Options) (*Service, error) {
-	options.Leases = cmp.Or(options.Leases, access.NewLeases(noPolicies{}))
 	s := &Service{
 		options:       options,
 		startedAt:     time.Now(),

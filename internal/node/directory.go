@@ -7,7 +7,6 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/playback"
@@ -52,26 +51,20 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	service = directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
 		ReportFetch: fetchReporter.ReportFetch, ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
-		AdminToken: files.adminToken, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+		MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	guard := &access.Guard{Self: m.self.ID, Policies: m.privacy, Signer: m.signer}
 	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
 	playback.RegisterSteering(mux, m.metadata, m.signer)
-	mountRoutes(mux, service.RegisterRoutes, map[access.Class][]string{
-		access.ClassPublic: {api.RouteEntryList}, access.ClassViewer: api.ListPlaybackRoutes(), access.ClassSlotOwner: {api.RouteLeave},
-		access.ClassPublisher: {api.RouteUpload, api.RouteOpenBroadcast, api.RouteEndBroadcast, "/ingest/{stream}/{key}/{path...}"},
-		access.ClassAdmin:     {api.RouteRotateKey, api.RouteStreamStatus},
-	})
+	service.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, m.self, m.metadata)
 	web.RegisterDashboard(mux)
 
 	adminService := admin.New(admin.Options{
-		Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m,
+		Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m, HasConfirmedPrivacy: m.privacy.IsConfirmedBy,
 		Uploads: m.uploads, IngressURLs: settings.IngressURLs, Logger: m.Logger,
 	})
-	mountRoutes(mux, adminService.RegisterRoutes, map[access.Class][]string{access.ClassAdmin: {
-		api.RouteClusterStatus, api.RouteServerStatus, api.RouteDrainServer, api.RouteRemoveNode, api.RouteListStreams, api.RouteStreamHealth, api.RouteAnnounceRaid, api.RouteCancelRaid, api.RouteTakeDown,
-	}})
+	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addServices(service.Run, m.metadata.RunGarbageCollection)
 	m.waitUntilReady = service.WaitUntilReady

@@ -70,14 +70,3 @@ func listAllowedMethods(mux *access.Mux, request *http.Request) []string {
 		return mux.FindPattern(&http.Request{Method: method, Host: request.Host, URL: request.URL}) == routeUnmatched
 	})
 }
-
-// mountRoutes serves the patterns of routes, which register adds to a ServeMux, under their classes. Any other is unreachable.
-func mountRoutes(mux *access.Mux, register func(*http.ServeMux), routes map[access.Class][]string) {
-	inner := http.NewServeMux()
-	register(inner)
-	for class, patterns := range routes {
-		for _, pattern := range patterns {
-			mux.Handle(pattern, class, inner)
-		}
-	}
-}

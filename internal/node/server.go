@@ -9,7 +9,6 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -154,11 +153,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		directoryAgent.WaitUntilReady(ctx)
 		s.leases.WaitForFirstRenewal(ctx)
 	}
-	mountRoutes(mux, directoryAgent.RegisterRoutes, map[access.Class][]string{access.ClassPublic: {api.RouteEntryList}})
+	directoryAgent.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, s.self, s.metadata)
-	mountRoutes(mux, s.ingest.RegisterRoutes, map[access.Class][]string{
-		access.ClassPublisher: {api.RouteUpload, api.RouteOpenBroadcast, api.RouteEndBroadcast}, access.ClassViewer: {api.RouteSegment},
-	})
+	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
 	s.playback = playback.New(playback.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
@@ -168,7 +165,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads, Latest: &s.process.latestHLSUpload,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
-	mountRoutes(mux, hlsUpload.RegisterRoutes, map[access.Class][]string{access.ClassPublisher: {"/ingest/{stream}/{key}/{path...}"}})
+	hlsUpload.RegisterRoutes(mux)
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)

@@ -66,6 +66,9 @@ func TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers(t *testing.T) {
 		return nil
 	})
 	waitForSuccess(t, streamsURL+"free/segments/1")
+	if output := c.RunCommand("status"); !strings.Contains(output, "Warning for isolated:\n  the current private-streams are not confirmed") {
+		t.Errorf("status does not name the server without etcd as the only unconfirmed one:\n%s", output)
+	}
 }
 
 func TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/health"
@@ -104,10 +105,10 @@ func New(options Options) *Service {
 }
 
 // RegisterRoutes adds api.RouteHLSIngest, api.RouteHLSUnnamedIngest and api.RouteHLSAnnouncement to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
-	mux.HandleFunc(api.RouteHLSIngest, s.handleFile)
-	mux.HandleFunc(api.RouteHLSUnnamedIngest, s.handleFile)
-	mux.HandleFunc(api.RouteHLSAnnouncement, s.handleAnnouncement)
+func (s *Service) RegisterRoutes(mux *access.Mux) {
+	mux.HandleFunc(api.RouteHLSIngest, access.ClassPublisher, s.handleFile)
+	mux.HandleFunc(api.RouteHLSUnnamedIngest, access.ClassPublisher, s.handleFile)
+	mux.HandleFunc(api.RouteHLSAnnouncement, access.ClassPublisher, s.handleAnnouncement)
 }
 
 // Run returns after ctx ends.

@@ -19,6 +19,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
@@ -80,11 +82,11 @@ func (f *fakeCluster) describeSaved() string { return strings.Join(f.bodies, " "
 // testServer is one server's Service in front of a fakeCluster.
 type testServer struct {
 	*Service
-	mux *http.ServeMux
+	mux *access.Mux
 }
 
 func newTestServer(cluster *fakeCluster) testServer {
-	server := testServer{mux: http.NewServeMux(), Service: New(Options{
+	server := testServer{mux: accesstest.NewMux(), Service: New(Options{
 		UploadBudget: requestbody.NewBudget(1 << 20),
 		Ingest:       cluster, Metadata: cluster, MaxSegmentBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})}

@@ -3,8 +3,6 @@ package directory
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,19 +15,6 @@ import (
 )
 
 const listReplicasTimeout = 1500 * time.Millisecond
-
-// RequireAdmin returns a handler that calls next only for requests with the admin token, and attaches their api.Command.
-func (s *Service) RequireAdmin(next http.Handler) http.Handler {
-	expected := sha256.Sum256([]byte(s.options.AdminToken)) // Digests also hide the token's length.
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		actual := sha256.Sum256([]byte(api.GetBearerToken(request.Header)))
-		if s.options.AdminToken == "" || subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
-			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
-			return
-		}
-		next.ServeHTTP(writer, api.AttachCommand(request))
-	})
-}
 
 func (s *Service) rotateKey(request *http.Request) (api.KeyResult, error) {
 	stream, err := api.GetStreamName(request)

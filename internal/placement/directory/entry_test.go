@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
@@ -19,9 +21,9 @@ import (
 // for each server, ascending within a region.
 func (f *fixture) checkEntryList(query, expected string) {
 	f.t.Helper()
-	serverMux := http.NewServeMux()
+	serverMux := accesstest.NewMux()
 	f.servers["east-server-0"].RegisterRoutes(serverMux)
-	for role, mux := range map[string]*http.ServeMux{"server": serverMux, "directory node": f.directories["east-directory-0"].mux} {
+	for role, mux := range map[string]*access.Mux{"server": serverMux, "directory node": f.directories["east-directory-0"].mux} {
 		response := httptest.NewRecorder()
 		mux.ServeHTTP(response, httptest.NewRequestWithContext(f.t.Context(), http.MethodGet, api.PathEntryList+query, nil))
 		var list api.EntryList

@@ -20,6 +20,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/httpserver"
@@ -33,7 +35,7 @@ import (
 )
 
 const (
-	adminToken      = "admin-token"
+	adminToken      = accesstest.AdminToken
 	streamKey       = "stream-key"
 	maxSegmentBytes = 100
 	capacityBps     = 1e9
@@ -222,7 +224,7 @@ func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 
 type directoryNode struct {
 	*directory.Service
-	mux  *http.ServeMux
+	mux  *access.Mux
 	stop func()
 }
 
@@ -316,10 +318,10 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 }
 
 func (f *fixture) startDirectory(member cluster.Member, network *peer.Network) {
-	node := directoryNode{mux: http.NewServeMux(), Service: directory.New(directory.Options{
+	node := directoryNode{mux: accesstest.NewMux(), Service: directory.New(directory.Options{
 		Self: member, Network: network, Metadata: f.metadata, Policy: placement.NewPolicy(member, placement.DefaultSettings()),
 		ReportFetch: func(_ string, number uint64, _ error) { f.refusedNumber.Store(number) },
-		Signer:      f.signer, AdminToken: adminToken, MaxSegmentBytes: maxSegmentBytes,
+		Signer:      f.signer, MaxSegmentBytes: maxSegmentBytes,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})}
 	node.RegisterRoutes(node.mux)

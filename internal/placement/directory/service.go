@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
@@ -59,8 +60,6 @@ type Options struct {
 	Metadata Metadata
 	Policy   placement.Policy
 	Signer   *token.Signer
-	// AdminToken authorizes the admin API. With "", every admin request is refused.
-	AdminToken string
 	// ResolveRegion returns the region of a client's address, or "" if it is unknown. It is used
 	// for requests without a region parameter, and may be nil.
 	ResolveRegion func(*http.Request) string
@@ -129,23 +128,23 @@ func New(options Options) *Service {
 }
 
 // RegisterRoutes adds the public routes of a directory node to mux.
-func (s *Service) RegisterRoutes(mux *http.ServeMux) {
-	mux.Handle(api.RouteEntryList, &entrylist.Handler{
+func (s *Service) RegisterRoutes(mux *access.Mux) {
+	mux.Handle(api.RouteEntryList, access.ClassPublic, &entrylist.Handler{
 		OwnRegion: s.options.Self.Region, Roster: s.options.Metadata, ResolveRegion: s.options.ResolveRegion, BuildList: s.buildEntryList,
 	})
-	mux.HandleFunc(api.RouteLive, s.handleLookup)
-	mux.HandleFunc(api.RouteHLSEntry, s.handleHLSLookup)
-	mux.HandleFunc(api.RouteHLSRewind, s.handleHLSLookup)
-	mux.HandleFunc(api.RouteHLSSession, s.handleLookup)
-	mux.HandleFunc(api.RouteLeave, s.forwarder.handlePlayback)
-	mux.HandleFunc(api.RouteSegment, s.forwarder.handlePlayback)
-	mux.HandleFunc(api.RouteUpload, s.forwarder.handleUpload)
-	mux.HandleFunc(api.RouteOpenBroadcast, s.forwarder.handleUpload)
-	mux.HandleFunc(api.RouteEndBroadcast, s.forwarder.handleUpload)
-	mux.HandleFunc(api.RouteHLSIngest, s.forwarder.handleUpload)
-	mux.HandleFunc(api.RouteHLSUnnamedIngest, s.forwarder.handleUpload)
-	mux.Handle(api.RouteRotateKey, s.RequireAdmin(api.NewJSONHandler(s.rotateKey)))
-	mux.Handle(api.RouteStreamStatus, s.RequireAdmin(api.NewJSONHandler(s.getStreamStatus)))
+	mux.HandleFunc(api.RouteLive, access.ClassViewer, s.handleLookup)
+	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleLookup)
+	mux.HandleFunc(api.RouteLeave, access.ClassSlotOwner, s.forwarder.handlePlayback)
+	mux.HandleFunc(api.RouteSegment, access.ClassViewer, s.forwarder.handlePlayback)
+	mux.HandleFunc(api.RouteUpload, access.ClassPublisher, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteOpenBroadcast, access.ClassPublisher, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteEndBroadcast, access.ClassPublisher, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteHLSIngest, access.ClassPublisher, s.forwarder.handleUpload)
+	mux.HandleFunc(api.RouteHLSUnnamedIngest, access.ClassPublisher, s.forwarder.handleUpload)
+	mux.Handle(api.RouteRotateKey, access.ClassAdmin, api.NewJSONHandler(s.rotateKey))
+	mux.Handle(api.RouteStreamStatus, access.ClassAdmin, api.NewJSONHandler(s.getStreamStatus))
 }
 
 // Run serves the internal protocol and plans replicas until ctx ends.

@@ -2,8 +2,8 @@ package agent
 
 import (
 	"context"
-	"net/http"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
@@ -12,8 +12,8 @@ import (
 )
 
 // RegisterRoutes adds the entry list to the public routes of a server.
-func (a *Agent) RegisterRoutes(mux *http.ServeMux) {
-	mux.Handle(api.RouteEntryList, &entrylist.Handler{OwnRegion: a.options.Self.Region, Roster: a.options.Metadata, BuildList: a.fetchEntryList})
+func (a *Agent) RegisterRoutes(mux *access.Mux) {
+	mux.Handle(api.RouteEntryList, access.ClassPublic, &entrylist.Handler{OwnRegion: a.options.Self.Region, Roster: a.options.Metadata, BuildList: a.fetchEntryList})
 }
 
 func (a *Agent) fetchEntryList(ctx context.Context, region string) []placement.EntryServer {
