@@ -67,13 +67,17 @@ func (c *commandCluster) RoundTrip(request *http.Request) (*http.Response, error
 	return recorder.Result(), nil
 }
 
+func addAdminToken(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Set("Authorization", "Bearer "+accesstest.AdminToken)
+		next.ServeHTTP(writer, request)
+	}
+}
+
 func newCommandCluster(t *testing.T) *commandCluster {
 	c := &commandCluster{etcd: metadatatest.StartEtcd(t, 1)}
 	mux := accesstest.NewMux()
-	c.public = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Set("Authorization", "Bearer "+accesstest.AdminToken)
-		mux.ServeHTTP(writer, request)
-	})
+	c.public = addAdminToken(mux)
 	c.metadata = c.etcd.StartClient(t, cluster.Member{ID: "directory", Role: cluster.RoleDirectory, BootID: 1})
 	New(Options{Transport: c, Metadata: c.metadata, Directory: c, Logger: slog.New(slog.DiscardHandler)}).RegisterRoutes(mux)
 	mux.Handle(api.RouteRotateKey, access.ClassAdmin, api.NewJSONHandler(func(request *http.Request) (result api.KeyResult, err error) {

@@ -127,7 +127,7 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 	}
 	mux := accesstest.NewMux()
 	f.entry.RegisterRoutes(mux)
-	f.roster, f.handlers["public"] = cluster.NewRoster(members), mux
+	f.roster, f.handlers["public"] = cluster.NewRoster(members), addAdminToken(mux)
 	var err error
 	if f.admin, err = client.NewAdmin(client.AdminOptions{Token: accesstest.AdminToken, DirectoryURLs: []string{"http://public"}, Transport: f}); err != nil {
 		t.Fatal(err)

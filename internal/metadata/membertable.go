@@ -18,6 +18,8 @@ type memberTable struct {
 	logger *slog.Logger
 	// rosterRevision is the revision up to which the Client's roster has the changes.
 	rosterRevision atomic.Int64
+	// confirmedFenceID names the fence whose reported access policy the Client has applied, or is nil.
+	confirmedFenceID atomic.Pointer[string]
 
 	mu sync.Mutex // Guards the fields below.
 	// events has the newest event of each key, including the deletions after snapshotRevision.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/credentials"
@@ -31,13 +30,13 @@ func (p policyStore) MergePolicy(stream string, policy access.Policy) {
 
 // renewLeases renews the server's lease from etcd until ctx ends.
 func (s *server) renewLeases(ctx context.Context) error {
+	if !s.metadata.IsHistoryLost() {
+		s.process.areTakedownsRecovered.Store(true)
+	}
 	s.leases.RenewFromEtcd(ctx, func(ctx context.Context) error {
 		err := s.metadata.ConfirmAccessPolicy(ctx)
-		if !s.process.areTakedownsRecovered.Load() && s.metadata.IsHistoryLost() {
-			return errors.New(recoveryWarning)
-		}
-		if errors.Is(err, metadata.ErrHistoryLost) && s.process.areTakedownsRecovered.Load() {
-			return nil
+		if err == nil {
+			s.process.areTakedownsRecovered.Store(true)
 		}
 		return err
 	})

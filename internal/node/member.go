@@ -40,7 +40,7 @@ type member struct {
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
-	// isRecovering reports whether admin.TakedownRecovery has found a loss of etcd's data, and still refuses playback.
+	// isRecovering reports whether the server has started after a loss of etcd's data, and has had no lease from etcd since.
 	isRecovering func() bool
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error

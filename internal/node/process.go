@@ -24,7 +24,7 @@ type ServerProcess struct {
 	// serversInService has the last time at which each other server was in the roster and not draining.
 	serversInService map[cluster.NodeID]time.Time
 	latestHLSUpload  atomic.Pointer[hlsupload.Service]
-	// areTakedownsRecovered is the state of admin.TakedownRecovery. It outlasts a restore if the server knows the former servers.
+	// areTakedownsRecovered is true once the process has found etcd unfenced, or has had a lease from a fenced one.
 	areTakedownsRecovered atomic.Bool
 }
 

@@ -139,7 +139,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
-		IsRecovering:         func() bool { return s.isRecovering() }, // enforceTakedowns replaces s.isRecovering.
+		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
 		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
@@ -177,7 +177,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
 	s.addInternalRoutes(directory.HTTPProtocol, mux)
 	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
-	adminHandler := admin.NewPollHandler(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), s.takedowns)
+	adminHandler := admin.NewServerHandler(s.self, s, s.uploads, s.Metrics)
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })

@@ -3,10 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 
-	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 )
@@ -17,16 +14,6 @@ type takedownTable struct {
 	file   *stateFile[uint64]
 	// enforced is closed once the services apply each takedown of the key table.
 	enforced chan struct{}
-}
-
-// ApplyTakedowns implements admin.TakedownTable.
-func (t *takedownTable) ApplyTakedowns(added map[string]metadata.Takedown) {
-	t.server.metadata.GetKeyTable().MergeEntries(metadata.BuildKeyEntries(nil, added))
-}
-
-// GetTakedowns implements admin.TakedownTable.
-func (t *takedownTable) GetTakedowns() map[string]metadata.Takedown {
-	return t.server.metadata.GetKeyTable().ListTakedowns()
 }
 
 // ApplyRevocation implements admin.Recipient.
@@ -68,35 +55,12 @@ func (s *server) followTakedowns(dataDirectory string) {
 		s.takedowns.enforceTable(ctx)
 		return s.renewLeases(ctx)
 	})
-	s.recoverTakedowns()
-}
-
-// recoverTakedowns merges the takedowns that etcd has lost from the other servers.
-func (s *server) recoverTakedowns() {
 	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsHistoryLost() }
-	transport := s.network.NewHTTPTransport(admin.Protocol)
-	recovery := admin.TakedownRecovery{
-		Self: s.self, ListServers: s.listRecoveryServers, Table: s.takedowns, Transport: transport,
-		IsComplete: &s.process.areTakedownsRecovered,
-	}
-	s.addServices(func(ctx context.Context) error {
-		defer transport.CloseIdleConnections()
-		return recovery.Run(ctx)
-	})
 }
 
 // mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the floor.
 func (s *server) mayBeTakenDown(number uint64) bool {
 	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.NumberFloor)
-}
-
-// listRecoveryServers returns the servers that may have takedowns which etcd lacks.
-func (s *server) listRecoveryServers(context.Context) ([]cluster.Member, error) {
-	if err := s.metadata.CheckFormerServersReported(); err != nil || !s.metadata.IsHistoryLost() {
-		return nil, err
-	}
-	servers := slices.Clone(s.metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions))
-	return slices.DeleteFunc(servers, func(server cluster.Member) bool { return !server.Live }), nil
 }
 
 // waitUntilSaved returns nil once the disk has each entry that the key table has at the call.

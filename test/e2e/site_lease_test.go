@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/testcluster"
 	"bitlark.example/bitlark/internal/testwait"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -85,13 +84,11 @@ func TestRunningServerServesNoMissedTakedownAfterALossOfEtcd(t *testing.T) {
 	c.SignalNode(outdated.ID, syscall.SIGCONT)
 	waitForHistoryLostGaugeOf(t, c, []string{outdated.ID}, 1)
 	time.Sleep(time.Until(confirmedAt.Add(timeouts.FreshnessBound)))
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		for range 4 {
-			if status, body, _ := requestStatus(t.Context(), http.MethodGet, segmentURL, "", nil); status != http.StatusServiceUnavailable && status != http.StatusGone {
-				t.Fatalf("segment 1 = %d %s, expected 503 or 410", status, body)
-			}
+	for range 4 {
+		if status, body, _ := requestStatus(t.Context(), http.MethodGet, segmentURL, "", nil); status != http.StatusServiceUnavailable && status != http.StatusGone {
+			t.Fatalf("segment 1 = %d %s, expected 503 or 410", status, body)
 		}
-	})
+	}
 	c.RestartNodes(informed)
 	waitForStatus(t, http.StatusGone, http.MethodGet, segmentURL, "", "")
 }
