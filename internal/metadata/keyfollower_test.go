@@ -131,3 +131,30 @@ func TestSecondRestoreKeepsAKeyThatFollowedATakedownWithoutAnOrder(t *testing.T)
 	k.runStepList("restore start")
 	k.checkKeyResult("key", nil)
 }
+
+func TestWriteBackTimeIsIndependentOfTheKeysThatEtcdHas(t *testing.T) {
+	t.Parallel()
+	entries := make(metadata.KeyEntries)
+	for index := range 4100 {
+		entries[fmt.Sprint("stream-", index)] = metadata.KeyEntry{Takedown: metadata.Takedown{Epoch: 5, KeyOrder: 100}}
+	}
+	k := newKeyLossWithTable(t, entries)
+	k.runStepList("start key backup loss fence stop restore")
+	if actual := k.catchUpServer(); actual > 0 {
+		t.Errorf("key request count after the restore = %d, expected 0", actual)
+	}
+	k.options.KeyTable = []metadata.KeyTableRecord{{Cursor: metadata.KeyCursor{GenerationID: "earlier"}}}
+	if k.catchUpServer(); len(metadata.NewKeyTable(k.options.KeyTable).ListTakedowns()) != len(entries) {
+		t.Errorf("a server whose table differs from the restored one lacks some of the %d takedowns", len(entries))
+	}
+}
+
+func TestUnchangedRosterIsNotSortedAgain(t *testing.T) {
+	t.Parallel()
+	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a"))
+	roster := client.GetRoster()
+	first, second := client.GetRetainedHistory().Servers, client.GetRetainedHistory().Servers
+	if roster == client.GetRoster() && &first[0] != &second[0] {
+		t.Error("GetRetainedHistory has built a new list of servers, expected the previous one")
+	}
+}

@@ -52,6 +52,11 @@ type historyKeeper struct {
 	serverExpiries  map[cluster.NodeID]time.Time
 	serverAddresses map[cluster.NodeID]string
 	ends            []EndedBroadcast
+	// sampledRoster is the last roster of an intact etcd, or nil. sampledServers are its servers.
+	sampledRoster  *cluster.Roster
+	sampledServers []cluster.NodeID
+	// snapshot has the Servers and ServerAddresses of the last RetainedHistory, or is nil after a change.
+	snapshot *RetainedHistory
 }
 
 func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
@@ -89,25 +94,33 @@ func (c *Client) sampleRoster() {
 	k := c.retained
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if c.isRegistered() && !c.IsHistoryLost() {
-		now := time.Now()
-		maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
-		for _, server := range c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-			k.serverExpiries[server.ID], k.serverAddresses[server.ID] = now.Add(knownServerLifetime), server.PeerAddress
-		}
-		maps.DeleteFunc(k.serverAddresses, func(id cluster.NodeID, _ string) bool { return k.serverExpiries[id].IsZero() })
+	roster := c.GetRoster()
+	if !c.isRegistered() || c.IsHistoryLost() || (roster == k.sampledRoster && len(k.serverExpiries) == len(k.sampledServers)) {
+		return
 	}
+	k.keepServers(k.sampledServers, knownServerLifetime) // The lifetime of one that has left starts now.
+	k.sampledRoster, k.sampledServers, k.snapshot = roster, nil, nil
+	now := time.Now()
+	maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
+	for _, server := range roster.ListMembers(cluster.RoleServer, cluster.AllRegions) {
+		k.sampledServers, k.serverAddresses[server.ID] = append(k.sampledServers, server.ID), server.PeerAddress
+	}
+	k.keepServers(k.sampledServers, knownServerLifetime)
+	maps.DeleteFunc(k.serverAddresses, func(id cluster.NodeID, _ string) bool { return k.serverExpiries[id].IsZero() })
 }
 
-// GetRetainedHistory returns the value of Options.RetainedHistory for the next process.
+// GetRetainedHistory returns the value of Options.RetainedHistory for the next process. The caller must not modify it.
 func (c *Client) GetRetainedHistory() RetainedHistory {
 	c.sampleRoster()
 	k := c.retained
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return RetainedHistory{
-		Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses), Ends: slices.Clone(k.ends),
+	if k.snapshot == nil {
+		k.snapshot = &RetainedHistory{Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses)}
 	}
+	history := *k.snapshot
+	history.Ends = slices.Clip(k.ends) // observeRecord only appends.
+	return history
 }
 
 // writeEndsBack has few transactions in flight, because all servers call it at once.

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -51,18 +50,6 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 		return fmt.Errorf("take down stream %q: %w", stream, err)
 	}
 	return nil
-}
-
-// ListTakedowns returns all takedowns, by stream. It returns none from an etcd that has lost data, which accepts no new one.
-func (c *Client) ListTakedowns(ctx context.Context) (map[string]Takedown, error) {
-	takedowns, _, err := listValues[Takedown](ctx, c, takedownPrefix)
-	if err == nil {
-		_, err = c.commitVerified(ctx, readAccess)
-	}
-	if errors.Is(err, ErrHistoryLost) {
-		return nil, nil
-	}
-	return takedowns, err
 }
 
 // clearNeedsKey fails if record succeeds a takedown and the stream has no new key. An upload that was
