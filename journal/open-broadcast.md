@@ -14,4 +14,9 @@ a failover late in a segment of 8.3 s would let a competitor in. A reconnection 
 
 The open request declares no bitrate and keeps the stream's previous one: the default, the maximum, would admit every waiting viewer again at each reconnection.
 A change of the bitrate is a new epoch of the same broadcast, because locations travel by epoch. Slots already followed a location's bitrate: a slot that reserves too little is admitted again,
-and only that stream's viewers can be refused. An upload waits at most 1 s for the change, so an etcd outage stops no broadcast that stays within its previous rate.
+and only that stream's viewers can be refused. An upload waits at most 1 s for the change.
+
+Two first attempts failed on real processes:
+
+- The rate limit used only the stored bitrate, so a rise from 1.1 to 5 Mbit/s during an etcd outage disconnected the broadcaster. It now uses the pending one. Slots follow once etcd returns.
+- The open request made the stream live at once, and joins got 503 `stale-replica` until the first segment. Viewers now see it as offline until then, which costs one more epoch.

@@ -69,8 +69,8 @@ func TestOpenChecksTheKeyAndCloseEndsABroadcastWithoutSegments(t *testing.T) {
 		_, err := c.servers[0].openPublisher(t, "wrong")
 		expectProblemType(t, err, api.ProblemUnauthorized)
 		publisher, err := c.servers[0].openPublisher(t, testKey)
-		if err != nil || !c.metadata.getRecord(testStream).Live {
-			t.Fatalf("OpenBroadcast = %v, expected a live stream", err)
+		if record := c.metadata.getRecord(testStream); err != nil || !record.Live || record.GetLocation().Live {
+			t.Fatalf("OpenBroadcast = %v with record %+v, expected a broadcast that is offline for viewers", err, record)
 		}
 		if err := publisher.Close(context.Background()); err != nil || c.metadata.getRecord(testStream).Live {
 			t.Fatalf("Close = %v, expected an offline stream", err)
@@ -150,10 +150,32 @@ func TestFirstSegmentSetsTheBitrateAndLaterOnesRaiseIt(t *testing.T) {
 			encoder.expectPublished(t, int(min(step.expectedBps, 4000)), step.declaredBps, uint64(index+1))
 			owner, _ := c.getHolders()
 			newest, _ := owner.origin.getState()
+			if !c.metadata.getRecord(testStream).GetLocation().Live {
+				t.Fatalf("step %d: the stream is offline for viewers", index)
+			}
 			if actual := c.metadata.getRecord(testStream).BitrateBps; actual != step.expectedBps || newest.Discontinuity || time.Since(startedAt) > time.Second/2 {
 				t.Fatalf("step %d: %d bit/s and %+v after %v, expected %d bit/s at once without a discontinuity", index, actual, newest, time.Since(startedAt), step.expectedBps)
 			}
 			time.Sleep(longSegmentDuration)
+		}
+	})
+}
+
+func TestBitrateRisesDuringAMetadataOutage(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		encoder := c.servers[0].connectEncoder(t)
+		encoder.expectPublished(t, 100, 100, 1)
+		time.Sleep(longSegmentDuration)
+		c.metadata.setDownSince(time.Now())
+		for number := range uint64(5) {
+			time.Sleep(longSegmentDuration)
+			encoder.expectPublished(t, 4000, 4000, number+2)
+		}
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(longSegmentDuration)
+		if actual := c.metadata.getRecord(testStream).BitrateBps; actual != 4000 {
+			t.Errorf("bitrate after the outage = %d bit/s, expected 4000", actual)
 		}
 	})
 }

@@ -53,6 +53,8 @@ type StreamRecord struct {
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	// HasHeartbeats is true if an open request has started the broadcast, which therefore repeats that request while it is active.
 	HasHeartbeats bool `json:"has_heartbeats,omitempty"`
+	// AwaitsSegment is true from the opening of an offline stream until its first upload. Viewers still see it as offline.
+	AwaitsSegment bool `json:"awaits_segment,omitempty"`
 	// Run outlives its broadcast, so that no late file of ffmpeg starts another.
 	Run RunMark `json:"run,omitzero"`
 	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time for which a failure postpones its end.
@@ -127,7 +129,7 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 		Owner:      r.Owner.ID,
 		Backup:     r.Backup.ID,
 		BitrateBps: r.BitrateBps,
-		Live:       r.Live,
+		Live:       r.Live && !r.AwaitsSegment,
 	}
 }
 

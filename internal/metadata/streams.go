@@ -196,12 +196,13 @@ func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
 
 // locationFields is the part of a StreamRecord that a StreamObserver needs.
 type locationFields struct {
-	Stream     string `json:"stream"`
-	Epoch      uint64 `json:"epoch"`
-	Owner      Holder `json:"owner"`
-	Backup     Holder `json:"backup"`
-	BitrateBps int64  `json:"bitrate_bps"`
-	Live       bool   `json:"live"`
+	Stream        string `json:"stream"`
+	Epoch         uint64 `json:"epoch"`
+	Owner         Holder `json:"owner"`
+	Backup        Holder `json:"backup"`
+	BitrateBps    int64  `json:"bitrate_bps"`
+	Live          bool   `json:"live"`
+	AwaitsSegment bool   `json:"awaits_segment"`
 }
 
 // streamFollower translates etcd events for a StreamObserver.
@@ -244,6 +245,7 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 	}
 	f.streams[record.Stream] = struct{}{}
 	f.observer.SetStream(cluster.StreamLocation{
-		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps, Live: record.Live,
+		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps,
+		Live: record.Live && !record.AwaitsSegment,
 	})
 }

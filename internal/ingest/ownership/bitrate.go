@@ -6,7 +6,7 @@ import (
 )
 
 // maxBitrateChangeDelay is how long uploads wait for the record with their bitrate, so that the viewers' reservations
-// precede the larger segments. Afterwards the previous bitrate applies, so an outage of the metadata store stops no broadcast.
+// precede the larger segments. Afterwards they are saved without it, so an outage of the metadata store stops no broadcast.
 const maxBitrateChangeDelay = time.Second
 
 // bitrateChange is a declared bitrate of the current broadcast that the owner stores with the next epoch. The zero value is none.
@@ -15,11 +15,11 @@ type bitrateChange struct {
 	requestedAt time.Time
 }
 
-// getBitrate returns the stored bitrate of the broadcast of request, or the one with which request starts it.
+// getBitrate returns the declared bitrate of the broadcast of request, or the one with which request starts it.
 func (s *stream) getBitrate(request *Request) int64 {
 	// An open request keeps the stream's bitrate, because a higher one would admit the waiting viewers again.
 	if request.Open || request.BroadcastID == s.record.BroadcastID {
-		return cmp.Or(s.record.BitrateBps, s.node.maxBitrateBps)
+		return cmp.Or(s.bitrateChange.bitrateBps, s.record.BitrateBps, s.node.maxBitrateBps)
 	}
 	return cmp.Or(request.BitrateBps, s.node.maxBitrateBps)
 }
@@ -37,8 +37,8 @@ func (s *stream) awaitBitrateChange(upload *Request) bool {
 		declaredBps = cmp.Or(upload.BitrateBps, s.node.maxBitrateBps)
 	}
 	// A change counts as a broadcast start, and leaves half of the burst to real starts.
-	if declaredBps != currentBps && s.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval {
+	if s.record.AwaitsSegment || (declaredBps != currentBps && s.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
 		*change = bitrateChange{declaredBps, cmp.Or(change.requestedAt, now)}
 	}
-	return change.bitrateBps != 0 && (now.Sub(change.requestedAt) < maxBitrateChangeDelay || s.checkRates(upload) != nil)
+	return s.record.AwaitsSegment || (change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay)
 }

@@ -163,6 +163,7 @@ func (s *stream) publishProof(validAt time.Time) {
 	if mayHaveNewerSegment(s.record, s.tail.Number) {
 		return
 	}
-	s.node.effects.PublishProof(s.record.GetLocation(),
-		segment.Proof{NewestNumber: s.tail.Number, Ended: !s.record.Live, IsFinal: !s.record.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt})
+	location := s.record.GetLocation()
+	s.node.effects.PublishProof(location,
+		segment.Proof{NewestNumber: s.tail.Number, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt})
 }

@@ -247,7 +247,9 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 	}
 
 	duration := next.Tail.Duration
-	next.BitrateBps = cmp.Or(s.bitrateChange.bitrateBps, next.BitrateBps)
+	if s.bitrateChange.bitrateBps != 0 {
+		next.BitrateBps, next.AwaitsSegment = s.bitrateChange.bitrateBps, false
+	}
 	if change := s.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
 		next.Run = s.buildRunMark(change)
 		if change.CancelsStart {
@@ -256,7 +258,7 @@ func (s *stream) buildRecord(reason Reason, unsaved *unsavedSegment, owner, back
 		endBroadcast(&next)
 		if next.Live, next.IdleTime = !change.End, 0; next.Live {
 			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, s.getBitrate(change), change.Duration
-			next.HasHeartbeats = change.Open
+			next.HasHeartbeats, next.AwaitsSegment = change.Open, change.Open && !previous.GetLocation().Live
 		}
 	}
 	if next.BroadcastID != "" {
