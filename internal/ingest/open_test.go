@@ -179,3 +179,18 @@ func TestBitrateRisesDuringAMetadataOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenAfterAFailoverSucceedsSoonAfterTheEndOfItsPredecessor(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.servers[0].expectSaved(t, "a", 0, http.StatusCreated, 1)
+		bystander := c.getBystander()
+		owner, _ := c.getHolders()
+		owner.stop()
+		failedAt := time.Now()
+		time.AfterFunc(3*time.Second, func() { _ = bystander.EndBroadcast(t.Context(), testStream, testKey, "a") })
+		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(failedAt) > 6*time.Second {
+			t.Errorf("OpenBroadcast = %v after %v, expected success within 3 s of the end", err, time.Since(failedAt))
+		}
+	})
+}

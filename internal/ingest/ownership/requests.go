@@ -185,6 +185,9 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 			if problem.RetryAfter > 0 && s.node.now.Add(problem.RetryAfter).Before(request.Deadline) {
 				return nil // The answer becomes definite before the deadline.
 			}
+			if request.Open { // The current broadcast may end earlier, and a repetition has no body.
+				problem.RetryAfter = 0
+			}
 			s.prioritizeRepair(&request.Request)
 		}
 		return &Outcome{Problem: problem}
