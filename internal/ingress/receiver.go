@@ -17,6 +17,8 @@ const (
 	partDuration = 500 * time.Millisecond
 	// frameTimeout closes a connection that sends no frame, whatever else it sends.
 	frameTimeout = 15 * time.Second
+	// firstFrameAllowance covers the longest SRT latency and an encoder's lookahead.
+	firstFrameAllowance = 10 * time.Second
 	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished segment of a connection
 	// that broke earlier is discarded, because it could follow the segments of the encoder's next connection.
 	maxTailAge = 1500 * time.Millisecond
@@ -28,16 +30,17 @@ type receiver struct {
 	uploads   *uploader
 	segmenter *segmenter.Segmenter
 	// segmenterError is the error after which the segmenter is not usable.
-	segmenterError    error
-	frameTimer        *time.Timer
-	frameAt           time.Time
-	hasNewFrame       atomic.Bool
-	hasFrameSinceLoss bool
+	segmenterError           error
+	frameTimer               *time.Timer
+	frameAt                  time.Time
+	hasNewFrame, hasAnyFrame atomic.Bool
+	startedAt                time.Time // Immutable.
+	hasFrameSinceLoss        bool
 }
 
 func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
 	pacer := broadcast.NewPacer()
-	return &receiver{session: s, uploads: uploads, segmenter: segmenter.New(segmenter.Options{
+	return &receiver{session: s, uploads: uploads, startedAt: time.Now(), segmenter: segmenter.New(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: partDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
 		EmitPart: func(part segmenter.Part) error {
 			pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.
@@ -65,14 +68,18 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 	r.segmenterError = r.segmenter.WriteFrame(frame)
 	r.frameAt, r.hasFrameSinceLoss = time.Now(), true
 	r.hasNewFrame.Store(true)
+	r.hasAnyFrame.Store(true)
 	if !r.segmenter.IsAwaitingKeyframe() {
 		r.frameTimer.Reset(frameTimeout)
 	}
 	return r.segmenterError
 }
 
-// takeActivity reports whether a frame has arrived since its previous call. Any goroutine may call it.
-func (r *receiver) takeActivity() bool { return r.hasNewFrame.Swap(false) }
+// takeActivity reports whether a frame has arrived since its previous call, or the first one is still due. Without the
+// latter, two encoders with a long SRT latency would replace each other. Any goroutine may call it.
+func (r *receiver) takeActivity() bool {
+	return r.hasNewFrame.Swap(false) || (!r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance)
+}
 
 func (r *receiver) MarkLoss() error {
 	if r.hasFrameSinceLoss {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,12 +20,13 @@ import (
 )
 
 // failingCluster opens broadcasts, and saves no segment.
-type failingCluster struct{}
+type failingCluster struct{ openCount *atomic.Int64 }
 
-func (failingCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+func (c failingCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	if strings.Contains(request.URL.Path, "/segments/") {
 		return nil, io.ErrUnexpectedEOF
 	}
+	c.openCount.Add(1)
 	return &http.Response{StatusCode: http.StatusOK, Request: request, Body: io.NopCloser(strings.NewReader(`{"max_bitrate_bps": 10000000}`))}, nil
 }
 
@@ -67,13 +69,17 @@ func TestSessionEndsInBoundedTime(t *testing.T) {
 		"no save": {resultUnavailable, 17 * time.Second}, "panic": {resultInternalError, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
+			var openCount atomic.Int64
 			service := NewService(Options{
-				DirectoryURLs: []string{"http://directory.invalid"}, Transport: failingCluster{}, SegmentDuration: 2 * time.Second, MaxSegmentBytes: 1 << 20,
+				DirectoryURLs: []string{"http://directory.invalid"}, Transport: failingCluster{&openCount}, SegmentDuration: 2 * time.Second, MaxSegmentBytes: 1 << 20,
 				MaxBroadcastCount: 1, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 			})
 			connection, start := &fakeConnection{behavior: behavior}, time.Now()
 			connection.closed, connection.cancel = context.WithCancel(t.Context())
 			service.ServeConnection(t.Context(), "fake", connection)
+			if behavior == "no frame" && openCount.Load() != 20 {
+				t.Errorf("%d open calls before the first frame, expected one every 500 ms for 10 s", openCount.Load())
+			}
 			if count := testutil.ToFloat64(service.metrics.connections.WithLabelValues("fake", expected.result)); count != 1 || time.Since(start).Round(time.Second) != expected.duration {
 				t.Errorf("%s: %v results after %v, expected one of %+v", behavior, count, time.Since(start), expected)
 			}

@@ -35,7 +35,7 @@ func (s *scriptedSocket) SetWriteDeadline(time.Time) error { return nil }
 
 // generator writes 6 s of RTMP, independently of the code under test. The zero value has no quirk.
 type generator struct {
-	firstTimestamp                                               uint32
+	firstTimestamp, clearedBits                                  uint32
 	omitsRepeatedTimestamp, usesHighChunkStream, usesAMF3        bool
 	usesAggregates, hasEmptyConfiguration, changesSPS, splitsSEI bool
 	firstAudioIndex                                              int
@@ -62,7 +62,7 @@ func encodeAMF(values ...any) string {
 
 // writeMessage uses one chunk stream for all types, as cameras do.
 func (g *generator) writeMessage(messageType byte, offset int, body string) {
-	timestamp, id, extended := int(g.firstTimestamp+uint32(offset)), []byte{4}, ""
+	timestamp, id, extended := int((g.firstTimestamp+uint32(offset))&^g.clearedBits), []byte{4}, ""
 	if g.usesHighChunkStream {
 		id = []byte{1, 7, 2}
 	}
@@ -161,6 +161,7 @@ func listQuirks() map[string]generator {
 		"extended timestamp":         {firstTimestamp: 0xFFFF00},
 		"omitted extended timestamp": {firstTimestamp: 0xFFFF00, omitsRepeatedTimestamp: true},
 		"timestamp wrap":             {firstTimestamp: 0xFFFFF800},
+		"timestamp wrap at 31 bits":  {firstTimestamp: 0x7FFFF800, clearedBits: 1 << 31},
 		"chunk stream above 63":      {usesHighChunkStream: true},
 		"AMF3 commands":              {usesAMF3: true},
 		"aggregates":                 {usesAggregates: true},

@@ -108,7 +108,7 @@ func (p *tagParser) parseMedia(target *track, raw rawMessage, parseHeader func(*
 		if header.content == contentConfiguration {
 			return target.parser.SetConfiguration(body.data)
 		}
-		p.position += int64(int32(raw.timestamp - uint32(p.position)))
+		p.position += int64(int32(raw.timestamp-uint32(p.position)) << 1 >> 1) // ffmpeg wraps at 31 bits, and others at 32.
 		dts := time.Duration(p.position) * time.Millisecond
 		return target.parser.ParsePayload(elementary.Payload{Data: body.data, DTS: dts, PTS: dts + body.compositionTime, HasKeyframeFlag: header.isKeyframe}, p.sink)
 	}

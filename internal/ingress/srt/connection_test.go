@@ -74,6 +74,16 @@ func TestEachCodecKeepsEveryFrame(t *testing.T) {
 	}
 }
 
+func TestUnplayableInputIsRefusedByName(t *testing.T) {
+	for options, expected := range map[string]string{
+		"-c:v mpeg2video": "expected H.264", "-af aformat=channel_layouts=5.1(side)": "custom channel layout", "-bsf:v filter_units=remove_types=7|8": "without parameter sets",
+	} {
+		if _, err := receiveDatagrams(encodeMPEGTS(t, 3, options), 1316, -1); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error = %v, expected %q", options, err, expected)
+		}
+	}
+}
+
 // A datagram has 16 packets, whose loss a continuity counter cannot show.
 func TestLostDatagramIsMarkedAndDamagesNoFrame(t *testing.T) {
 	input := encodeMPEGTS(t, 8, "-an -pat_period 100 -sdt_period 100")

@@ -34,6 +34,7 @@ func Listen(ctx context.Context, address string, encryption Encryption) (*Listen
 	settings := gosrt.DefaultConfig()
 	shutdowns := &shutdownDelay{Logger: gosrt.NewLogger(nil)}
 	settings.UDPReceiveBufferSize, settings.Logger = socketBufferBytes, shutdowns
+	settings.PeerIdleTimeout = maxLatency + 2*shutdownMargin // It must not interrupt a postponed shutdown.
 	socket, err := gosrt.Listen("srt", address, settings)
 	if err != nil {
 		return nil, err

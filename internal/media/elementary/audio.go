@@ -1,6 +1,7 @@
 package elementary
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 
@@ -29,6 +30,9 @@ func (t *audioTrack) setCodec(codec codecs.Codec, sampleRate int) {
 func (t *audioTrack) writePacket(packet Payload, sampleCount int64, sink Sink) error {
 	if t.units[0] = packet.Data; t.format == nil || len(packet.Data) == 0 {
 		return nil
+	}
+	if codec, isAAC := t.format.Codec.(*codecs.MPEG4Audio); isAAC && codec.Config.ChannelConfig == 0 {
+		return errors.New("AAC has a custom channel layout, expected a standard one such as stereo (ffmpeg: -ac 2)")
 	}
 	return sink.WriteFrame(Frame{Format: t.format, DTS: packet.PTS, PTS: packet.PTS, IsKeyframe: true, SampleCount: sampleCount, Units: t.units[:]})
 }

@@ -2,6 +2,7 @@ package elementary
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,9 +42,10 @@ type NALParser struct {
 	// IsAnnexB is true if start codes separate the units, and false if each follows its length.
 	IsAnnexB bool
 
-	lengthSize int // 0 selects 4.
-	sets       [setRoleCount][][]byte
-	format     *Format
+	lengthSize         int // 0 selects 4.
+	sets               [setRoleCount][][]byte
+	format             *Format
+	hasSkippedKeyframe bool
 	// prefix has the units of payloads without a picture, such as SEI. They belong to the next picture.
 	prefix       [][]byte
 	prefixBytes  int
@@ -104,6 +106,10 @@ func (p *NALParser) ParsePayload(payload Payload, sink Sink) error {
 		return nil
 	}
 	if p.prefix, p.prefixBytes = nil, 0; p.format == nil {
+		if hasRole[roleKeyPicture] && p.hasSkippedKeyframe {
+			return errors.New("video has two keyframes without parameter sets, expected an SPS and a PPS (GStreamer: h264parse config-interval=-1)")
+		}
+		p.hasSkippedKeyframe = p.hasSkippedKeyframe || hasRole[roleKeyPicture]
 		return nil
 	}
 	isKeyframe := hasRole[roleKeyPicture] || hasRole[roleRecoveryPoint] || (payload.HasKeyframeFlag && (!p.IsAnnexB || hasRole[roleSPS]))

@@ -71,7 +71,7 @@ func (c *transportContainer) writeFrame(frame elementary.Frame) error {
 	case *codecs.MPEG1Audio:
 		return c.writer.WriteMPEG1Audio(track, pts, frame.Units)
 	}
-	return c.writer.WriteAC3(track, pts, frame.Units[0])
+	return c.writer.WriteAC32(track, pts, frame.Units)
 }
 
 func (c *transportContainer) takePart(time.Duration, bool) ([]byte, error) {

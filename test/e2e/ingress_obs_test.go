@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/media/mediatest"
+	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testwait"
+)
+
+// startOBS streams a moving picture with OBS's default encoder settings, on a virtual display.
+func startOBS(t *testing.T, serverURL, streamKey string) {
+	program, home := mediatest.RequireProgram(t, "obs"), t.TempDir()
+	sourcePath, _ := encodeSourceFile(t, 10, "")
+	for name, content := range map[string]string{
+		"global.ini":                       "[General]\nFirstRun=true\n[Basic]\nProfile=test\nProfileDir=test\nSceneCollection=test\nSceneCollectionFile=test\n[BasicWindow]\nPreviewEnabled=false\n",
+		"basic/profiles/test/basic.ini":    fmt.Sprintf("[General]\nName=test\n[Video]\nBaseCX=256\nBaseCY=144\nOutputCX=256\nOutputCY=144\nFPSType=1\nFPSInt=%d\n", mediatest.FrameRate),
+		"basic/profiles/test/service.json": fmt.Sprintf(`{"type": "rtmp_custom", "settings": {"server": %q, "key": %q}}`, serverURL, streamKey),
+		"basic/scenes/test.json": fmt.Sprintf(`{"name": "test", "current_scene": "scene", "current_program_scene": "scene", "sources": [
+			{"id": "ffmpeg_source", "name": "file", "settings": {"local_file": %q, "looping": true}},
+			{"id": "scene", "name": "scene", "settings": {"items": [{"name": "file", "visible": true, "align": 5, "scale": {"x": 1, "y": 1}}]}}]}`, sourcePath),
+	} {
+		path := filepath.Join(home, "obs-studio", name)
+		requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		writeTestFile(t, path, content)
+	}
+	display, displayNumber := startExternalProgram(t, "Xvfb", "-displayfd", "1", "-nolisten", "tcp", "-screen", "0", "800x600x24"), ""
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		if displayNumber = regexp.MustCompile(`(?m)^\d+$`).FindString(display.readOutput()); displayNumber == "" {
+			return fmt.Errorf("output of Xvfb is %q, expected a display number", display.readOutput())
+		}
+		return nil
+	})
+	startExternalProgram(t, "env", "DISPLAY=:"+displayNumber, "HOME="+home, "XDG_CONFIG_HOME="+home, program, "--startstreaming", "--multi")
+}
+
+func TestPlayersPlayTheDefaultsOfOBS(t *testing.T) {
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, Ingress: true})
+	for stream, serverURL := range map[string]string{"rtmp": c.RTMPURLs[0], "srt": c.SRTURLs[0]} {
+		startOBS(t, serverURL, stream+"."+c.CreateKey(stream))
+	}
+	waitForLiveStream(t, c, "srt")
+	waitForSuccess(t, c.DirectoryURLs[0]+"/v1/streams/rtmp/segments/3")
+	entryURL := c.DirectoryURLs[0] + "/hls/rtmp/index.m3u8"
+	players := startStockPlayers(t, entryURL)
+	players["hls.js"] = openBrowserPlayer(t, browser, serveStockPlayer(t, entryURL))
+	players["Chromium"] = openBrowserPlayer(t, browser, serveStockPlayer(t, entryURL)+"&native")
+	players["watch page, SRT"] = openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/srt")
+	waitForPlayback(t, "join", players, 3*time.Second)
+}
