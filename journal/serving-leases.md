@@ -45,7 +45,11 @@ directory node that gets the call. All servers share one host, which made the wi
 | etcd and the owner down; 3 servers | 32 of 32 fetches get 200 | The same |
 
 After a crash of both holders among four servers, a takedown was confirmed after 10.5 s and a new key after 11.1 s.
-The check of a leased request does not allocate.
+The check of a leased request does not allocate. A black-box run of 100 s with `kill-etcd-and-owner` and `takedown` had no violation
+in 28,544 exchanges.
+
+Product code grew by about 290 lines: 1,636 added and 1,345 deleted. The estimate for the leases alone was 250 fewer; it omitted the
+route classes, the transport of leases and the evidence of a revocation.
 
 ## Cost in availability
 

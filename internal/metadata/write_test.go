@@ -66,13 +66,17 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 
 func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 	commands := listStreamCommands()
-	for _, step := range strings.Fields("key swap cancel raid cancel raid raid key takedown key swap retire swap takedown takedown key") {
+	commands["confirm"] = func(ctx context.Context, client *metadata.Client, stream string) error {
+		revocation, err := client.ReadRevocation(ctx, stream)
+		return errors.Join(err, client.ConfirmTakedown(ctx, revocation))
+	}
+	for _, step := range strings.Fields("key swap cancel raid cancel raid raid key takedown confirm key swap retire swap takedown takedown key") {
 		if command := commands[step]; command != nil {
 			requireSuccess(t, command(t.Context(), client, "s"))
 		} else {
 			record, err := client.GetStream(t.Context(), "s")
 			requireSuccess(t, err)
-			record.Retired, record.Epoch = step == "retire", record.Epoch+1
+			record.Retired, record.Epoch, record.Owner.ID = step == "retire", record.Epoch+1, "a"
 			swapRecord(t, client, record)
 		}
 		h.checkReplay(step)
@@ -103,6 +107,7 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 func writeMembers(t *testing.T, h *replayHarness, client *metadata.Client) {
 	for range 2 {
 		other, stop := h.startNode("b", metadata.Position{})
+		other.SetPrivacy(cluster.PrivacySettings{Patterns: "paid-*"}, "")
 		other.SetDraining()
 		testwait.WaitUntil(t, time.Minute, func() error {
 			if member, _ := other.GetRoster().GetMember("b"); !member.Draining {
