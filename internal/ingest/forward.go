@@ -106,6 +106,9 @@ func (s *Service) submitRequest(ctx context.Context, request *ingestpb.SubmitReq
 
 // explainTimeout returns the 503 for a request of stream that no owner has answered.
 func (s *Service) explainTimeout(stream string) *api.Problem {
+	if err := s.options.Metadata.CheckHistoryIntact(); err != nil {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "no owner of stream %q has answered: %v", stream, err)
+	}
 	var blocked *api.Problem
 	s.useNode(func(node *ownership.Node, _ time.Time) {
 		blocked = cmp.Or(node.ExplainBlockedRecovery(stream), node.ExplainDiskFaults(stream))

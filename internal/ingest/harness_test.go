@@ -144,6 +144,7 @@ func (m *fakeMetadata) GetPosition() metadata.Position {
 }
 
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}
+func (*fakeMetadata) CheckHistoryIntact() error             { return nil }
 func (*fakeMetadata) GetRoundID() string                    { return "" }
 
 func (*fakeMetadata) RepublishRecords(context.Context, []metadata.StreamRecord) error { return nil }

@@ -44,6 +44,7 @@ type Metadata interface {
 
 	GetPosition() metadata.Position
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
+	CheckHistoryIntact() error
 	GetRoundID() string
 	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
 	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
