@@ -28,6 +28,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [egress-scheduler](egress-scheduler.md): Egress scheduler
 - [etcd-access](etcd-access.md): How nodes use etcd
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
+- [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
 - [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
 - [failure-domains](failure-domains.md): Quorums count failure domains
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
