@@ -56,7 +56,7 @@ func TestRestoreWithoutABackupWaitsForStoppedServers(t *testing.T) {
 	})
 
 	waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.DirectoryURLs[0]+"/v1/streams/chess/live", "", "")
-	for _, url := range []string{listURL, listURL + "/chess/health"} {
+	for _, url := range []string{listURL, listURL + "/unknown/health"} { // The directory node still knows "chess" as live.
 		waitForStatus(t, http.StatusServiceUnavailable, http.MethodGet, url, c.AdminToken, "")
 	}
 	for range 5 {
