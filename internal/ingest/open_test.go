@@ -187,10 +187,11 @@ func TestOpenAfterAFailoverSucceedsSoonAfterTheEndOfItsPredecessor(t *testing.T)
 		bystander := c.getBystander()
 		owner, _ := c.getHolders()
 		owner.stop()
-		failedAt := time.Now()
-		time.AfterFunc(3*time.Second, func() { _ = bystander.EndBroadcast(t.Context(), testStream, testKey, "a") })
-		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(failedAt) > 6*time.Second {
-			t.Errorf("OpenBroadcast = %v after %v, expected success within 3 s of the end", err, time.Since(failedAt))
+		time.Sleep(2 * time.Second)
+		openedAt := time.Now()
+		time.AfterFunc(time.Second, func() { _ = bystander.EndBroadcast(t.Context(), testStream, testKey, "a") })
+		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(openedAt) > 4*time.Second {
+			t.Errorf("OpenBroadcast = %v after %v, expected success within 3 s of the end", err, time.Since(openedAt))
 		}
 	})
 }
