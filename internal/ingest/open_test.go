@@ -187,7 +187,7 @@ func TestOpenAfterAFailoverSucceedsSoonAfterTheEndOfItsPredecessor(t *testing.T)
 		bystander := c.getBystander()
 		owner, _ := c.getHolders()
 		owner.stop()
-		time.Sleep(2 * time.Second)
+		time.Sleep(4500 * time.Millisecond) // The last upload no longer justifies 409.
 		openedAt := time.Now()
 		time.AfterFunc(time.Second, func() { _ = bystander.EndBroadcast(t.Context(), testStream, testKey, "a") })
 		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(openedAt) > 4*time.Second {
