@@ -51,6 +51,16 @@ in 28,544 exchanges.
 Product code grew by about 290 lines: 1,636 added and 1,345 deleted. The estimate for the leases alone was 250 fewer; it omitted the
 route classes, the transport of leases and the evidence of a revocation.
 
+## Changed tests
+
+- The tests of the witness and privacy polls went with them. `TestOnlyTheSideWithAMajorityOfTheLeaseGroupKeepsALease` (3 to 40 servers) and
+  `TestEvidenceOfATakedown` cover the two quorums, and the tests of `internal/access` the guard.
+- The expected failures for a partitioned majority demanded that it stop serving. The first limit below shows that it cannot, so the test now demands the 503.
+- A restarted owner no longer confirms a revocation by itself, and a backup's seal now confirms a new key too.
+- A test that stops two of three servers before a takedown now expects 503 from that call.
+- The reproduction of a private stream after a rollback awaited each server's health before it started the next. A server in a fence is now healthy only
+  once all have reported, so it starts all first. Its check is unchanged.
+
 ## Cost in availability
 
 - A takedown stays unconfirmed while a holder of the last 5 minutes and a majority of its group are silent. With three servers that is any two.
