@@ -85,7 +85,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		return nil, err
 	}
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
-	m.addServices(m.publishCertificateState, func(ctx context.Context) error { return m.reloadCertificates(ctx, m.Logger) })
+	m.addServices(m.publishCertificateState)
 	m.cpuMonitor = saturation.NewMonitor(m.Logger, m.cpuQueue, m.signer.RecordOutage)
 	m.addServices(m.cpuMonitor.Run)
 	var minIdleTime time.Duration

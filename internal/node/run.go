@@ -21,6 +21,7 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })
+	group.Go(func() error { return m.reloadCertificates(groupContext, m.Logger) }) // The registration may need a renewed one.
 	group.Go(func() error { return m.metadata.Run(groupContext) })
 	group.Go(func() error { return m.metadata.ServeRelay(groupContext, m.network.Listen(metadata.RelayProtocol)) })
 	group.Go(func() error {

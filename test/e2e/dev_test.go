@@ -52,5 +52,5 @@ func TestDevServesHTTPSOnEveryPublicPort(t *testing.T) {
 	c.RunCommand("status")
 	c.RunCommand("watch", "demo", "--wait", "--count=1")
 	c.RunCommand("raid", "demo", "--viewers=2", "--ramp=0s", "--duration=3s")
-	c.CheckCommandFails("has no PEM certificate", "status", "--ca-file="+c.GetFlag("server-0-0", "secret-file"))
+	c.CheckCommandFails("no PEM block found", "status", "--ca-file="+c.GetFlag("server-0-0", "secret-file"))
 }
