@@ -25,3 +25,6 @@ It is a plain client instead. The cost is two lists in the settings: `directory-
 
 With a keyframe every 8.3 s, uploads alone show silence only after 17 s. Heartbeats that follow the frames show it after 2 s. Only a clean stop ends the
 broadcast, because an ended playlist stops players. The unfinished segment of a connection that has been silent for 1.5 s is discarded, since it could follow its successor's segments.
+
+At first a connection sent no heartbeat before its first frame. Two SRT encoders with 3 s of latency then replaced each other 14 times in 35 s, and saved nothing.
+A connection is now active for up to 10 s before that frame. The cost: one that goes half open in that time holds the key for as long.

@@ -29,9 +29,11 @@ func CutMPEGTS(input io.Reader, targetDuration time.Duration, emitSegment func(S
 		losses: lossDetector{counters: make(map[uint16]*continuityCounter)},
 	}
 	for {
+		expectedOffset := reader.offset + packetSize
 		next, err := reader.readPacket()
 		switch {
 		case err == nil:
+			c.losses.isPossible = c.losses.isPossible || reader.offset != expectedOffset // The reader has skipped bytes.
 			if err := c.addPacket(next); err != nil {
 				return err
 			}

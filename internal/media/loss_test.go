@@ -20,3 +20,11 @@ func TestCutterMarksLostPackets(t *testing.T) {
 		}
 	}
 }
+
+func TestCutterMarksALossThatOnlyAPartialPacketShows(t *testing.T) {
+	input := encodeMPEGTS(t, 6, "-an", "-g", "999", "-pat_period", "100", "-sdt_period", "100")
+	segments, err := cutSegments(slices.Concat(input[:50*packetSize], []byte("tail"), input[82*packetSize:]), 2*time.Second)
+	if err != nil || len(segments) != 2 || !segments[1].Discontinuity {
+		t.Errorf("%d segments and the error %v, expected a second one with a discontinuity", len(segments), err)
+	}
+}

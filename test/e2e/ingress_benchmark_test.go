@@ -138,7 +138,11 @@ func sendLoad(ctx context.Context, target string, writes []timedWrite) error {
 	if encoder := (&gortmplib.Client{URL: parsed, Publish: true}); parsed.Scheme == "srt" {
 		settings := gosrt.DefaultConfig()
 		settings.StreamId, settings.PayloadSize, settings.Latency = "#!::m=publish,r="+parsed.Query().Get("streamid"), 1316, time.Second/2
-		socket, err = gosrt.Dial("srt", parsed.Host, settings)
+		for range 3 { // Unlike libsrt, gosrt does not repeat a lost handshake.
+			if socket, err = gosrt.Dial("srt", parsed.Host, settings); err == nil {
+				break
+			}
+		}
 	} else if parsed.Path, parsed.Fragment = "/live", filepath.Base(parsed.Path); encoder.Initialize(ctx) == nil {
 		socket = encoder.NetConn()
 	} else {

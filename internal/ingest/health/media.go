@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// minDescribedDuration omits the short segment before a discontinuity or an end.
+	minDescribedDuration    = 900 * time.Millisecond
 	maxQuietKeyframeSeconds = 3
 	// playerSegmentCount is the distance that HLS players keep from the newest segment.
 	playerSegmentCount = 3
@@ -19,7 +21,7 @@ const (
 
 // RecordMedia records the content of the segment of the latest RecordSave.
 func (t *Tracker) RecordMedia(stream string, body []byte, duration time.Duration) {
-	if t != nil {
+	if t != nil && duration >= minDescribedDuration {
 		description := describeMedia(body, duration)
 		t.updateEntry(stream, true, func(e *entry, _ time.Time) { e.media = description })
 	}
