@@ -29,6 +29,10 @@ Three gaps appeared only while writing it:
 - A replaced holder cannot know when the record drops its group. It renews only until its newest segment is 300 s old, or for a time
   at which its epoch was proven current. The record keeps the group for the 315 s of that segment.
 
+An independent, model-run test then found a takedown that stayed unconfirmed permanently. With the failure domains a, a and b, domain a was a majority of the group,
+and after its restart both new processes could be duplicates. Such a group now omits its voter, so answers from all servers always suffice.
+The search for that kind found a second case: a backup that had discarded the stream's state reported no seal.
+
 ## Measured
 
 Separate processes on one machine, with nftables rules between them; one run each. "Side" is cut off from etcd and from the
@@ -65,7 +69,8 @@ route classes, the transport of leases and the evidence of a revocation.
 
 - A takedown stays unconfirmed while a holder of the last 5 minutes and a majority of its group are silent. With three servers that is any two.
 - With two or three servers, no revocation is confirmed while both holders are silent, or one has restarted and the other is silent.
-- With two servers, or two hosts, the loss of one during an etcd outage stops the window. So does the loss of half of any group.
+- With two servers, or two hosts, the loss of one during an etcd outage stops the window. So does the loss of half of any group,
+  which with three servers in two failure domains is one holder.
 - After both holders have restarted, their segments have no known age. Until the next save, a holder without etcd then needs its partner.
 - In a fence that awaits a server, a stream plays only if a majority of its group has run since before the loss.
 - Each server reads two keys of etcd every 1.5 s, which is 800 reads a second at 1,200 servers. That was not measured at scale.

@@ -69,22 +69,32 @@ func (e *evidence) hasPairStopped() bool {
 // mayRenewLease reports whether the members of group that may lack the revocation include a holder and a majority.
 // The new processes of one failure domain may be duplicates, whose predecessors still run behind a partition.
 func (e *evidence) mayRenewLease(group metadata.LeaseGroup) bool {
-	return slices.ContainsFunc(group.Members, func(duplicated metadata.Holder) bool {
+	return slices.ContainsFunc(e.listFailureDomains(group), func(duplicated []metadata.Holder) bool {
 		isInformed := func(member metadata.Holder) bool {
-			return !e.isSilent(member) && (!e.hasRestarted(member) || !e.sharesFailureDomain(member, duplicated))
+			return !e.isSilent(member) && (!e.hasRestarted(member) || !slices.Contains(duplicated, member))
 		}
 		return len(slices.DeleteFunc(slices.Clone(group.ListHolders()), isInformed)) > 0 &&
 			len(slices.DeleteFunc(slices.Clone(group.Members), isInformed)) >= group.CountMajority()
 	})
 }
 
-// sharesFailureDomain counts each server as a domain of its own if even the holders share one.
-func (e *evidence) sharesFailureDomain(a, b metadata.Holder) bool {
+// listFailureDomains returns each member of group, and each holder with a voter of its domain. None of them is a majority,
+// also if the roster's domains have changed since. If even the holders share a domain, each server counts as one.
+func (e *evidence) listFailureDomains(group metadata.LeaseGroup) [][]metadata.Holder {
 	getDomain := func(process metadata.Holder) string {
 		member, _ := e.roster.GetMember(process.ID)
 		return member.GetFailureDomain()
 	}
-	return a == b || getDomain(a) == getDomain(b) && getDomain(e.record.Owner) != getDomain(e.record.Backup)
+	domains, holders := slices.Collect(slices.Chunk(group.Members, 1)), group.ListHolders()
+	for _, holder := range holders {
+		for _, voter := range group.Members[len(holders):] {
+			shared := []metadata.Holder{holder, voter}
+			if len(shared) < group.CountMajority() && getDomain(holder) == getDomain(voter) && getDomain(holders[0]) != getDomain(holders[1]) {
+				domains = append(domains, shared)
+			}
+		}
+	}
+	return domains
 }
 
 // listServers returns the processes whose receipts can be evidence, with the partner of each that is or was a holder.

@@ -72,3 +72,26 @@ func TestTakedownAwaitsTheGroupOfAFormerHolder(t *testing.T) {
 		t.Error("the evidence does not suffice with the receipt of the former voter")
 	}
 }
+
+// No operator can remove a running server, so answers from all servers must suffice.
+func TestTakedownIsConfirmedOnceEveryServerAnswers(t *testing.T) {
+	for _, domains := range []string{"aa", "ab", "aaa", "aba", "abb", "abab", "abaa", "abaaa", "ababc"} {
+		for restarted := range 1 << len(domains) {
+			var answers []byte
+			for index := range len(domains) {
+				answers = append(answers, "sn"[restarted>>index&1])
+			}
+			if !buildEvidence(string(answers), domains).isSufficient() {
+				t.Errorf("the answers %s in the domains %s do not suffice", answers, domains)
+			}
+		}
+	}
+}
+
+func TestNoFailureDomainIsAMajorityOfALeaseGroup(t *testing.T) {
+	record := buildEvidence("---", "aba").record
+	record.ColocatedVoters = map[cluster.NodeID]cluster.NodeID{record.Voters[0].ID: record.Owner.ID}
+	if members := record.GetLeaseGroup().Members; len(members) != holderCount {
+		t.Errorf("members = %v, expected only the holders", members)
+	}
+}

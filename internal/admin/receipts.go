@@ -45,12 +45,12 @@ func (r Revoker) waitForEvidence(ctx context.Context, revocation metadata.Revoca
 
 func repeatUntilConfirmed(ctx context.Context, collect func() *evidence) error {
 	var silentIDs []cluster.NodeID
-	for {
+	for isFirst := true; ; isFirst = false {
 		found := collect()
 		if found.isSufficient() {
 			return nil
 		}
-		if ctx.Err() == nil || silentIDs == nil { // The end of ctx makes every server seem silent.
+		if ctx.Err() == nil || isFirst { // The end of ctx makes every server seem silent.
 			silentIDs = found.listSilentIDs()
 		}
 		if !timing.SleepFor(ctx, deliveryRetryDelay) {

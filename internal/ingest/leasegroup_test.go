@@ -125,3 +125,15 @@ func TestNewProcessOfAMemberRenewsNoLease(t *testing.T) {
 		}
 	})
 }
+
+func TestServerWithoutStateOfAStreamHasSealedOnlyForATakedown(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		for _, takedownEpoch := range []uint64{6, 0} {
+			isSealed, _ := server.ReportEpoch(metadata.Revocation{Stream: testStream, Epoch: 5, Takedown: metadata.Takedown{Epoch: takedownEpoch}})
+			if expected := takedownEpoch != 0; isSealed != expected {
+				t.Errorf("with the takedown epoch %d, epoch 5 is sealed = %t, expected %t", takedownEpoch, isSealed, expected)
+			}
+		}
+	})
+}

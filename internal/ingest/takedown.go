@@ -41,9 +41,10 @@ func (s *Service) ReportEpoch(revocation metadata.Revocation) (isSealed, hasVote
 		isSealed = node.IsEpochSealed(revocation.Stream, revocation.Epoch)
 		if revocation.Epoch > revocation.Takedown.Epoch {
 			node.InspectStream(now, revocation.Stream) // A jump replaces silent holders, and its owner reads the new key.
-		} else if revocation.NeedsVote {
-			hasVoted = node.VoteForJump(now, revocation.Stream, revocation.Epoch)
+			return
 		}
+		isSealed = isSealed || !node.HasStreamState(revocation.Stream) // A holder discards its state soon after a takedown.
+		hasVoted = revocation.NeedsVote && node.VoteForJump(now, revocation.Stream, revocation.Epoch)
 	})
 	return isSealed, hasVoted
 }

@@ -20,7 +20,12 @@ func (g LeaseGroup) CountMajority() int { return len(g.Members)/2 + 1 }
 // GetLeaseGroup returns the group that the holders of r ask.
 func (r StreamRecord) GetLeaseGroup() LeaseGroup { return r.buildLeaseGroup(r.Voters) }
 
+// buildLeaseGroup omits a single voter in the failure domain of a holder. That domain would be a majority, and
+// after its restart nothing could prove that its earlier processes have stopped.
 func (r StreamRecord) buildLeaseGroup(voters []Holder) LeaseGroup {
+	if len(voters) == 1 && r.ColocatedVoters[voters[0].ID] != "" {
+		voters = nil
+	}
 	return LeaseGroup{Members: append([]Holder{r.Owner, r.Backup}, voters...)}
 }
 

@@ -45,6 +45,9 @@ func (n *Node) IsEpochSealed(name string, epoch uint64) bool {
 	return s != nil && (s.record.Epoch > epoch || s.record.Epoch == epoch && !s.isOpen())
 }
 
+// HasStreamState reports whether this process could enter an epoch of a stream without reading its record.
+func (n *Node) HasStreamState(name string) bool { return n.streamsByName[name] != nil }
+
 // VoteForJump is a JumpVoteRequest of a directory node. It reports whether this process has voted.
 func (n *Node) VoteForJump(now time.Time, name string, epoch uint64) bool {
 	n.beginEvent(now)
