@@ -39,6 +39,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [history-summaries](history-summaries.md): Checking the promises without storing the history
 - [hls-playback](hls-playback.md): HLS for unmodified players
 - [hosting-rule](hosting-rule.md): Host or redirect: the decision at an entry server
+- [independent-broadcaster-test](independent-broadcaster-test.md): An independent test of the promises to broadcasters
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
