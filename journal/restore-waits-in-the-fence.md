@@ -22,6 +22,13 @@ An etcd on which an earlier release still awaits servers is fenced at the first 
 **Cost.** One dead server blocks new broadcasts, failovers and key changes until its removal. A server that starts meanwhile fails `/healthz`.
 After a cold start, unsealed epochs jump to about 1.8e15. Without tests, the timer was about 100 lines; the rest adds and deletes about 1,370 each, far from the estimated saving of 900.
 
+It also blocks the repair of its windows, which provisional records allowed.
+
+**Mistakes.** The command's probe of a former server first spoke plaintext, and so removed running servers. The report first omitted records without segments,
+which the write-back after a restore had covered. Ported tests found both.
+
+**Adapted reproductions.** `paused-etcd-leader-undoes-restore` pauses at the write that starts the merge. `held-streams-write-fails` starts both servers before it waits for their `/healthz`.
+
 ## Limit: an undetected rollback
 
 In run A, etcd is copied, and the cluster stops. In run B, etcd is copied, a key is replaced and segments are saved, and the cluster stops. In both, etcd starts from the copy, and each

@@ -22,7 +22,13 @@ const (
 func (s *Service) ListHeldStreams() []ownership.HeldStream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.node.ListHeldStreams()
+	heldStreams := s.node.ListHeldStreams()
+	for _, held := range s.unconfirmedRecords {
+		if _, isListed := s.node.GetHeldStream(held.Record.Stream); !isListed {
+			heldStreams = append(heldStreams, held)
+		}
+	}
+	return heldStreams
 }
 
 // GetHeldStream returns the element of ListHeldStreams for stream.

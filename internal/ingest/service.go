@@ -133,6 +133,9 @@ type Service struct {
 
 	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
 	node *ownership.Node
+	// unconfirmedRecords is Options.HeldStreams, unless Run has found an intact metadata store. The node drops a record
+	// without segments, but a restore needs it. mu guards the field.
+	unconfirmedRecords []ownership.HeldStream
 }
 
 // New indexes the segments of options.Log. The caller must call Run.
@@ -163,7 +166,7 @@ func New(options Options) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore the window: %w", err)
 	}
-	s.node = node
+	s.node, s.unconfirmedRecords = node, options.HeldStreams
 	for stream, takedown := range options.Takedowns {
 		s.takedowns.Store(stream, takedown)
 	}
@@ -185,7 +188,11 @@ func New(options Options) (*Service, error) {
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
-	s.useNode(func(node *ownership.Node, _ time.Time) { node.EnterGeneration(numberFloor) })
+	s.useNode(func(node *ownership.Node, _ time.Time) {
+		if node.EnterGeneration(numberFloor); s.options.Metadata.CheckHistoryIntact() == nil {
+			s.unconfirmedRecords = nil
+		}
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		s.publishHints(ctx)

@@ -84,3 +84,15 @@ func TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowIsRepairedWhileARestoreWaitsForItsOtherHolder(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.isFenced = true
+	sim.listHolders()[0].killProcess(time.Hour)
+	sim.runFor(time.Minute)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual := len(sim.listServersWithNumber(1)); actual < 2 {
+			t.Errorf("%d servers store number 1 in the fence, expected 2", actual)
+		}
+	})
+}
