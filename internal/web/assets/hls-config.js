@@ -144,6 +144,7 @@ export function buildConfig(session, isLive) {
     playlistLoadPolicy: buildLoadPolicy(PLAYLIST_TIMEOUT_MS, 1),
     fragLoadPolicy: buildLoadPolicy(SEGMENT_TIMEOUT_MS, 2),
     backBufferLength: 30,
+    maxMaxBufferLength: 60, // With a low BANDWIDTH, a rewound viewer would download the whole window at once.
     liveSyncOnStallIncrease: 0,
     enableWorker: false, // The first frame would wait for the worker's start.
   };
