@@ -40,6 +40,7 @@ type hlsCluster struct {
 	keyVersion atomic.Int64
 	isEtcdDown atomic.Bool
 	etcdDelay  time.Duration
+	log        strings.Builder
 
 	mu        sync.Mutex
 	record    metadata.EncoderRecord
@@ -50,11 +51,12 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 	c := &hlsCluster{}
 	ingest.RunWithHLSTestCluster(t, func(key string) error { return c.VerifyKey(t.Context(), "", key) }, func(t *testing.T, servers ingest.HLSTestCluster) {
 		c.t, c.HLSTestCluster = t, servers
+		logger := slog.New(slog.NewTextHandler(&c.log, nil))
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
 				Ingest: c.GetService(index), Metadata: c, MaxSegmentBytes: 1 << 20, UploadBudget: requestbody.NewBudget(16 << 20),
-				Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}).RegisterRoutes(c.muxes[index])
 		}
 		defer c.pending.Wait()
@@ -276,11 +278,13 @@ func TestFFmpegFilesAreSavedOnceInOrderWithTheirSections(t *testing.T) {
 }
 
 func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
-	expectLostFiles(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
-		c.putFiles(0, "A a0")
-		c.putLater(12*time.Second, 1, "a1")
-		c.putLater(2*time.Second, 2, "a2")
-	})
+	for _, blockedTime := range []time.Duration{7 * time.Second, 12 * time.Second} {
+		expectLostFiles(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+			c.putFiles(0, "A a0")
+			c.putLater(blockedTime, 1, "a1")
+			c.putLater(2*time.Second, 2, "a2")
+		})
+	}
 }
 
 func TestDurationAndContinuityComeFromTheMedia(t *testing.T) {

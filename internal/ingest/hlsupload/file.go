@@ -115,7 +115,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 			r.lastSaved, r.interruptedIndex = &file{fileName: f.fileName, timing: f.timing, listing: f.listing}, nil
 		})
 		if hasMissedPredecessor {
-			r.losses.reportLoss(ctx, f, r.getRunID(f.pattern))
+			r.losses.reportLoss(ctx, r.getRunID(f.pattern), f.index-f.listing.unusedIndexCount, f.listing.position)
 		}
 	}
 	return result, err

@@ -37,18 +37,18 @@ func (d *lossDetector) recordPlaylist(ctx context.Context, lastIndex uint64) {
 	}
 }
 
-// reportLoss counts the files between saved, which has waited in vain for its predecessor, and the previous segment of its run.
-func (d *lossDetector) reportLoss(ctx context.Context, saved *file, id metadata.RunID) {
-	fileCount := saved.listing.position
+// reportLoss counts the files between the previous segment of run id and nextIndex. The playlist has listedCount files below nextIndex.
+func (d *lossDetector) reportLoss(ctx context.Context, id metadata.RunID, nextIndex, listedCount uint64) {
+	fileCount := listedCount
 	uploads, _ := d.service.options.Ingest.ListUploads(ctx, d.stream) // The playlist gives an estimate.
 	for _, upload := range uploads {
-		if upload.Index < saved.index-saved.listing.unusedIndexCount && strings.HasPrefix(upload.BroadcastID, id.GetBroadcastPrefix()) {
-			fileCount = saved.index - saved.listing.unusedIndexCount - upload.Index - 1
+		if upload.Index < nextIndex && strings.HasPrefix(upload.BroadcastID, id.GetBroadcastPrefix()) {
+			fileCount = nextIndex - upload.Index - 1
 		}
 	}
 	if fileCount > 0 {
 		d.service.lostCount.Add(float64(fileCount))
-		d.service.options.Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", saved.index-1)
+		d.service.options.Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", nextIndex-1)
 	}
 }
 

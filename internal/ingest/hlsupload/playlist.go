@@ -97,7 +97,8 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		return err
 	}
 	defer r.removeTicket(own)
-	return r.submitInOrder(ctx, own, func(awaitsPredecessor bool) error {
+	var end ownership.RunFile
+	err := r.submitInOrder(ctx, own, func(awaitsPredecessor bool) error {
 		if r.getRecord().Variant.FilePattern == "" {
 			r.refreshRecord(ctx)
 		}
@@ -107,6 +108,11 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		} else if variant.Playlist != "" || (variant.FilePattern != "" && strings.HasSuffix(pattern, variant.FilePattern)) { // -hls_base_url prefixes the listed names.
 			pattern = variant.FilePattern
 		}
-		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}, last.index)
+		end = ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}
+		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, end, last.index)
 	})
+	if err == nil && !end.AwaitsPredecessor {
+		r.losses.reportLoss(ctx, end.RunID, last.index+1, last.position+1)
+	}
+	return err
 }

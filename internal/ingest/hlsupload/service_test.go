@@ -192,3 +192,32 @@ func TestRunningEncoderRenewsItsRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(&fakeCluster{etcdReturnsAt: time.Now().Add(time.Hour)})
+		var requests sync.WaitGroup
+		for range maxKeyWaiterCount {
+			requests.Go(func() { server.putFile("index0.ts", "a") })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		if status := server.putFile("index0.ts", "a"); status != http.StatusServiceUnavailable || time.Since(startedAt) > 0 {
+			t.Errorf("status = %d after %v, expected 503 at once", status, time.Since(startedAt))
+		}
+		requests.Wait()
+	})
+}
+
+func TestSectionsOfOneKeyCauseFewWritesToEtcd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server, startedAt := newTestServer(cluster), time.Now()
+		for index := range 500 {
+			server.sendRequest(http.MethodPut, fmt.Sprintf("/ingest/show/key/%d/init.mp4", index+1), strings.NewReader(formatBox("moov", fmt.Sprint(index))))
+		}
+		if limit := (recordBurstBytes + int64(time.Since(startedAt).Seconds()+1)*recordBytesPerSecond) / minRecordBytes; cluster.record.Revision > limit {
+			t.Errorf("%d writes in %v, expected at most %d", cluster.record.Revision, time.Since(startedAt), limit)
+		}
+	})
+}
