@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // latencyConn delivers each write after latency, in order and at any rate.
@@ -240,5 +241,20 @@ func TestRepairThatExceedsTheLinkIsAnnouncedAndRefusesNoSave(t *testing.T) {
 			t.Errorf("the backup reports %d unrepaired segments, expected %d", summary.UnrepairedCount, segmentCount-summary.EntryCount)
 		}
 		waitForRepair(t, successor, segmentCount, 10*time.Second)
+	})
+}
+
+// The link time and the 2.5 round trips of a connection and its first answer add up to 59.1 s.
+func TestRepairEndsInTimeIfItsLinkAndPathAllowIt(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		missingCount := countMissingAfterRepairTime(t, 2*time.Second, fullLinkShape)
+		if segmentCount := fullLinkShape.streamCount * fullLinkShape.segmentCount; missingCount > segmentCount/4 {
+			t.Fatalf("%d of %d segments are missing, expected a repair that is only a few seconds late", missingCount, segmentCount)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if missingCount != 0 {
+				t.Errorf("%d segments are missing 60 s after the loss of the disk, expected 0", missingCount)
+			}
+		})
 	})
 }

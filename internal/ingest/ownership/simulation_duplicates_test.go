@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 // newDomainSimulation distributes the servers round-robin over domainCount failure domains, and those over the regions.
@@ -112,4 +113,31 @@ func TestDuplicateSchedules(t *testing.T) {
 	if jumpCount := runSchedules(t, runDuplicateSchedule)[ownership.ReasonJump]; !t.Failed() && uint64(jumpCount) < *scheduleCount/4 {
 		t.Errorf("%d jumps in %d schedules, expected at least a quarter", jumpCount, *scheduleCount)
 	}
+}
+
+// The voters are the original processes and still vote for the pair, so a jump that required their votes would wait.
+func TestDuplicatesOfBothHoldersGiveNoSecondOwner(t *testing.T) {
+	sim := newDomainSimulation(1, 1, 7, 7)
+	sim.startBroadcaster(0, false)
+	sim.runFor(10 * time.Second)
+	holders, until := sim.listHolders(), sim.now.Add(time.Hour)
+	rest := sim.listOtherServers(holders...)[:1]
+	partitioned := sim.listOtherServers(rest...)
+	sim.cutLinks(partitioned, rest, until)
+	for _, s := range partitioned {
+		s.metadataCutUntil = until
+	}
+	sim.broadcasters[0].side = holders[:1]
+	sim.startPinnedBroadcaster(rest)
+	for _, original := range holders {
+		sim.requireNoViolation(t)
+		sim.startDuplicate(original, partitioned, maps.Clone(original.disk))
+		sim.broadcasters[1].side = sim.listOtherServers(partitioned...)
+		sim.runFor(time.Minute)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.violation != nil {
+			t.Errorf("violation = %v, expected none", sim.violation)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/ingest/segmentlog"
 	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 const scrubReadTime = 100 * time.Millisecond
@@ -74,6 +75,16 @@ func TestPrioritizedStreamPreemptsAPassOfTheScrub(t *testing.T) {
 		})
 		if len(keys) != 12 || keys[2] != urgent.Key {
 			t.Errorf("read keys = %v, expected a whole pass with %v inserted as the third", keys, urgent.Key)
+		}
+	})
+}
+
+// The disk reads the whole log in 10 s.
+func TestScrubFindsDamageInTimeIfTheDiskCanReadTheLog(t *testing.T) {
+	_, isDamageReported := scrubDamagedLog(t, 100, time.Minute)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !isDamageReported {
+			t.Error("the damage was not reported within a minute")
 		}
 	})
 }
