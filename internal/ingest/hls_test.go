@@ -155,20 +155,21 @@ func (c *hlsCluster) putTwoRuns(etcdDelay time.Duration) {
 }
 
 func TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd(t *testing.T) {
-	expectLostFiles(t, savedTwoRuns, func(c *hlsCluster) { c.putTwoRuns(10 * time.Second) })
+	knownissue.ExpectFailure(t, runUploads(t, savedTwoRuns, func(c *hlsCluster) { c.putTwoRuns(10 * time.Second) }))
 }
 
-func expectLostFiles(t *testing.T, expected string, upload func(*hlsCluster)) {
+// runUploads calls upload, and returns the assertion that the result of describeSaved equals expected.
+func runUploads(t *testing.T, expected string, upload func(*hlsCluster)) func(testing.TB) {
 	var saved string
 	runWithHLSCluster(t, func(c *hlsCluster) {
 		upload(c)
 		saved = c.describeSaved()
 	})
-	knownissue.ExpectFailure(t, func(t testing.TB) {
+	return func(t testing.TB) {
 		if saved != expected {
 			t.Errorf("saved %q, expected %q", saved, expected)
 		}
-	})
+	}
 }
 
 func TestFFmpegFileSequences(t *testing.T) {
@@ -279,11 +280,11 @@ func TestFFmpegFilesAreSavedOnceInOrderWithTheirSections(t *testing.T) {
 
 func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
 	for _, blockedTime := range []time.Duration{7 * time.Second, 12 * time.Second} {
-		expectLostFiles(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+		knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
 			c.putFiles(0, "A a0")
 			c.putLater(blockedTime, 1, "a1")
 			c.putLater(2*time.Second, 2, "a2")
-		})
+		}))
 	}
 }
 
