@@ -24,15 +24,17 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [delivery-cost](delivery-cost.md): The cost of one delivery
 - [delivery-rules](delivery-rules.md): Delivery in six rules
 - [directory-at-full-scale](directory-at-full-scale.md): A directory node at full scale
+- [disk-faults](disk-faults.md): A faulty disk is named
 - [displaced-priority](displaced-priority.md): Displaced viewers outrank new ones on a full fleet
 - [egress-scheduler](egress-scheduler.md): Egress scheduler
 - [etcd-access](etcd-access.md): How nodes use etcd
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
-- [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
+- [etcd-retention](etcd-retention.md): Each etcd prefix has a retention rule
 - [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
 - [failure-domains](failure-domains.md): Quorums count failure domains
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
+- [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
 - [first-copy](first-copy.md): The first copy into a region
 - [handshake-admission](handshake-admission.md): Handshake admission
@@ -43,16 +45,23 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
+- [ingress-container](ingress-container.md): The container of the ingress's segments
+- [ingress-cost](ingress-cost.md): The cost of the ingress
+- [ingress-protocols](ingress-protocols.md): The ingress's protocols and its place in the cluster
+- [key-table](key-table.md): Every server keeps the whole table of replaced keys and takedowns
 - [known-violations-of-61c0118](known-violations-of-61c0118.md): The numbered violations of 61c0118
 - [lab-over-tls](lab-over-tls.md): Measuring joins over TLS
+- [late-calls-behind-a-proxy](late-calls-behind-a-proxy.md): A late admin call without a version is a limit
 - [late-reports](late-reports.md): Late reports are no evidence of missing capacity
 - [late-saves](late-saves.md): Saves on an oversubscribed link
+- [leads-of-61c0118](leads-of-61c0118.md): Four leads on placement and delivery at 61c0118
 - [link-emulation](link-emulation.md): Link emulation
 - [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
 - [load-generator](load-generator.md): The load generator
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
+- [open-broadcast](open-broadcast.md): Opening a broadcast, and a bitrate that rises
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
 - [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
@@ -62,6 +71,8 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [placement-policy](placement-policy.md): Placement: what gets a raid to the join floor
 - [plain-write-path](plain-write-path.md): Plain write path
 - [platforms](platforms.md): What other platforms do, and what Bitlark takes from them
+- [players-that-miss-a-late-endlist](players-that-miss-a-late-endlist.md): video.js and streamlink miss an `EXT-X-ENDLIST` that arrives alone
+- [playlist-as-a-function](playlist-as-a-function.md): A playlist is a function of its URL, the saved segments and the record
 - [prompt-saves](prompt-saves.md): A save never waits for a viewer
 - [proof-clocks](proof-clocks.md): The age of a pushed freshness proof
 - [proof-that-a-pair-has-stopped](proof-that-a-pair-has-stopped.md): No server is presumed dead
@@ -69,17 +80,21 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [raid-comparison](raid-comparison.md): What the raid figure is compared with
 - [raid-tails](raid-tails.md): The raid's tail on real processes
 - [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP
+- [refused-fetch-pins](refused-fetch-pins.md): A refused fetch pins its segment
 - [region-evacuation](region-evacuation.md): Evacuating a cut-off region
 - [release-details](release-details.md): What the releases up to 0.6.0 changed, and what each fix cost
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
+- [repair-rate-and-limits](repair-rate-and-limits.md): A repair starts at its rate; what no repair or scrub can do
 - [replica-sources](replica-sources.md): When a replica changes its source
 - [restart-numbering](restart-numbering.md): Numbering after both holders restart
 - [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
+- [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
 - [retry-budget](retry-budget.md): The viewer's retry budget
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
+- [serving-leases](serving-leases.md): Serving needs a lease, and a revocation needs evidence
 - [signed-playback](signed-playback.md): Signed playback URLs
 - [simulator-design](simulator-design.md): How the simulator reaches full scale
 - [slow-partners](slow-partners.md): A slow partner is not a failed one
@@ -88,6 +103,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [small-stream-replicas](small-stream-replicas.md): A local replica for every small stream, against a nearby holder
 - [spill](spill.md): Spill and displacement across regions
 - [stock-viewer-links](stock-viewer-links.md): The link of a stock viewer, across failures
+- [stored-fixtures](stored-fixtures.md): Stored data is tested with archives of real clusters
 - [stream-health](stream-health.md): The stream list and upload health
 - [suspended-machines](suspended-machines.md): Suspended machines
 - [takedown](takedown.md): Takedown
@@ -104,6 +120,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 
 ## Bugs
 
+- [bug-admin-reads-in-a-partition](bug-admin-reads-in-a-partition.md): Admin reads in a partition were stale without a mark, and slow
 - [bug-admission-hold-in-partition](bug-admission-hold-in-partition.md): A partition lets new viewers pass displaced ones (partly open)
 - [bug-backlog-newest-late](bug-backlog-newest-late.md): The newest segment of a backlog was late (partly open)
 - [bug-batch-exceeds-request-size](bug-batch-exceeds-request-size.md): Large stream records could fail a whole batch of etcd writes
@@ -174,6 +191,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-hls-waits-lose-slot](bug-hls-waits-lose-slot.md): An HLS player lost its slot while the server made it wait
 - [bug-holder-restart-during-fence](bug-holder-restart-during-fence.md): A holder that restarts during a fence stops its broadcasts
 - [bug-holders-one-epoch-behind-backup](bug-holders-one-epoch-behind-backup.md): After a restore, retries got 409 if the holders had crashed while ending the broadcast
+- [bug-http-framing-and-cookies](bug-http-framing-and-cookies.md): Ambiguous framing kept its connection, and cookies cost a goroutine
 - [bug-idle-broadcast-stays-live](bug-idle-broadcast-stays-live.md): A stream stayed live without a publisher
 - [bug-join-gets-previous-segment](bug-join-gets-previous-segment.md): A join could get the previous segment
 - [bug-jump-discontinuity](bug-jump-discontinuity.md): A jump of the numbers had no HLS discontinuity
@@ -192,6 +210,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-metadata-exit-status](bug-metadata-exit-status.md): A metadata node sometimes exited with 1 after SIGTERM
 - [bug-missed-takedown-after-etcd-loss](bug-missed-takedown-after-etcd-loss.md): A holder served a missed takedown after a loss of etcd's data
 - [bug-move-looks-like-growth](bug-move-looks-like-growth.md): A moving viewer made an audience look as if it grew
+- [bug-moves-counted-wrongly](bug-moves-counted-wrongly.md): A moving viewer counted twice, and a kept URL counted as a return
 - [bug-moves-lengthen-redirect-chain](bug-moves-lengthen-redirect-chain.md): Each move added a redirect, and VLC stopped at the third
 - [bug-nginx-excludes-running-nodes](bug-nginx-excludes-running-nodes.md): nginx excluded all running directory nodes for 10 s
 - [bug-nginx-logs-credentials](bug-nginx-logs-credentials.md): The shipped nginx settings logged tokens and signatures
@@ -204,12 +223,14 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-owner-gets-no-large-packets](bug-owner-gets-no-large-packets.md): An owner whose large packets were dropped kept its stream
 - [bug-owner-without-etcd](bug-owner-without-etcd.md): An owner without etcd blocked the next broadcast
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
+- [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
 - [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
 - [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
 - [bug-proxy-keeps-cut-off-node](bug-proxy-keeps-cut-off-node.md): A proxy kept sending ffmpeg's files to a directory node that was cut off
 - [bug-pruning-hides-rollback](bug-pruning-hides-rollback.md): Pruning the writer keys could hide a rollback of etcd
 - [bug-quorum-returns-late](bug-quorum-returns-late.md): etcd's quorum returned 5 s late if a member started just after the leader's crash
+- [bug-raid-lost-at-rejoin](bug-raid-lost-at-rejoin.md): The watch page lost a raid when it had to join again
 - [bug-raid-to-unavailable-target](bug-raid-to-unavailable-target.md): Followers left a healthy source for a target that could not be served
 - [bug-rate-limit-reset](bug-rate-limit-reset.md): A new broadcast ID reset the rate limit
 - [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
