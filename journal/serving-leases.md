@@ -32,6 +32,7 @@ Three gaps appeared only while writing it:
 An independent, model-run test then found a takedown that stayed unconfirmed permanently. With the failure domains a, a and b, domain a was a majority of the group,
 and after its restart both new processes could be duplicates. Such a group now omits its voter, so answers from all servers always suffice.
 The search for that kind found a second case: a backup that had discarded the stream's state reported no seal.
+The same test found that a stream became public again once the only voters that knew it as private had stopped. A holder now keeps each member's last policy.
 
 ## Measured
 

@@ -57,9 +57,8 @@ func (a *leaseAnswers) addAnswer(stream string, sender metadata.Holder, answer a
 	policy := access.Policy{TakedownEpoch: group.Record.TakedownEpoch, TakenDownThrough: group.Record.TakenDownThrough}
 	var newestFirst []time.Time
 	for _, known := range group.byMember {
-		if newestFirst = append(newestFirst, known.IssuedAt); known.IsValid() {
-			policy = access.CombinePolicies(policy, known.Policy)
-		}
+		newestFirst = append(newestFirst, known.IssuedAt)
+		policy = access.CombinePolicies(policy, known.Policy) // A member's silence withdraws no restriction.
 	}
 	slices.SortFunc(newestFirst, func(a, b time.Time) int { return b.Compare(a) })
 	majorityAt := newestFirst[group.Record.GetLeaseGroup().CountMajority()-1]

@@ -137,3 +137,18 @@ func TestServerWithoutStateOfAStreamHasSealedOnlyForATakedown(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamStaysPrivateAfterTheMemberThatReportedItStops(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, _ := startLeasedStream(t, 1, 4)
+		owner, _ := c.getHolders()
+		informed := c.getBystander()
+		informed.policies.AddPolicy(testStream, access.Policy{IsPrivate: true})
+		time.Sleep(2 * timeouts.ProofInterval)
+		informed.stop()
+		time.Sleep(2 * access.LeaseDuration)
+		if lease := owner.getLease(); !lease.IsValid() || !lease.Policy.IsPrivate {
+			t.Errorf("lease = %+v, expected a valid and private one", lease)
+		}
+	})
+}
