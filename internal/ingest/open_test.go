@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/knownissue"
 )
 
 const longSegmentDuration = 8300 * time.Millisecond
@@ -193,5 +194,23 @@ func TestOpenAfterAFailoverSucceedsSoonAfterTheEndOfItsPredecessor(t *testing.T)
 		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(openedAt) > 4*time.Second {
 			t.Errorf("OpenBroadcast = %v after %v, expected success within 3 s of the end", err, time.Since(openedAt))
 		}
+	})
+}
+
+func TestOpenedBroadcastSavesItsFirstSegmentDuringAMetadataOutage(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		encoder := c.servers[0].connectEncoder(t)
+		time.Sleep(time.Second)
+		c.metadata.setDownSince(time.Now())
+		time.Sleep(longSegmentDuration)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := encoder.PublishSegment(ctx, client.Segment{Body: make([]byte, 4000), Duration: longSegmentDuration, BitrateBps: 4000})
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if err != nil {
+				t.Errorf("PublishSegment = %v, expected nil", err)
+			}
+		})
 	})
 }
