@@ -109,7 +109,10 @@ func (p *period) canContinue(frame elementary.Frame) bool {
 	if p.formats[kindAudio] == nil {
 		maxStep = maxTrackSilence
 	}
-	if clock := p.clocks[kind]; clock.hasFrame && (dts < clock.dts-maxTimestampStep || dts > max(p.clocks[kindVideo].dts, p.clocks[kindAudio].dts)+maxStep) {
+	// The other track's progress explains a gap only up to maxTrackSilence, because its clock may have another origin.
+	clock := p.clocks[kind]
+	latest := min(max(p.clocks[kindVideo].dts, p.clocks[kindAudio].dts), clock.dts+maxTrackSilence)
+	if clock.hasFrame && (dts < clock.dts-maxTimestampStep || dts > latest+maxStep) {
 		return false
 	}
 	if kind == kindAudio {
