@@ -1,5 +1,5 @@
 // Command viewer writes a live stream to standard output. It implements the numbered rules under
-// "Watch live" in docs/api.md, with the standard library alone.
+// "Watch live" in docs/reference/api.md, with the standard library alone.
 //
 //	go run ./examples/viewer demo http://127.0.0.1:8080 [URL...] | ffplay -
 package main

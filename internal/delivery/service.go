@@ -1,4 +1,4 @@
-// Package delivery admits viewers and sends them live segments. docs/delivery.md describes it.
+// Package delivery admits viewers and sends them live segments. docs/design/delivery.md describes it.
 package delivery
 
 import (

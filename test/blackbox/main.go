@@ -1,6 +1,6 @@
 //go:build unix
 
-// Command blackbox checks a Bitlark cluster's promises from outside. See docs/verification.md.
+// Command blackbox checks a Bitlark cluster's promises from outside. See docs/lab/verification.md.
 package main
 
 import (

@@ -20,7 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/testwait"
 )
 
-// startProxy runs the settings of deploy/ for name in front of c, as docs/proxies.md describes,
+// startProxy runs the settings of deploy/ for name in front of c, as docs/operate/proxies.md describes,
 // with the certificate in certificateDirectory. One of its three directory nodes is down.
 func startProxy(t *testing.T, c *testcluster.Cluster, name, certificateDirectory string) (proxyURL string) {
 	t.Helper()

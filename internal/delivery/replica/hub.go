@@ -1,5 +1,5 @@
 // Package replica copies live streams between servers and proves that each copy is fresh.
-// docs/replication.md describes the protocol.
+// docs/design/replication.md describes the protocol.
 //
 // Lock order: Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
 package replica

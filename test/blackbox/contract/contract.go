@@ -1,4 +1,4 @@
-// Package contract sends fixed sequences of valid and invalid requests, and compares the responses with docs/api.md.
+// Package contract sends fixed sequences of valid and invalid requests, and compares the responses with docs/reference/api.md.
 package contract
 
 import (
