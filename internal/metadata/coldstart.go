@@ -41,3 +41,10 @@ func compareColdStartFloor(floor uint64) clientv3.Cmp {
 	}
 	return clientv3.Compare(clientv3.Value(coldStartKey), "=", encodeValue(floor))
 }
+
+// getLostHistoryFloor returns a value above the epochs, the numbers and the count of key changes of any history that etcd may
+// have lost. A revocation above it outranks the reports of a later restore. The caller must just have read from etcd.
+func (c *Client) getLostHistoryFloor() uint64 {
+	known := c.history.getHistory()
+	return max(known.position.Generation.NumberFloor, known.coldStartFloor)
+}

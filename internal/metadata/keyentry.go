@@ -16,7 +16,7 @@ type KeyEntry struct {
 // KeyEntries has a KeyEntry by stream.
 type KeyEntries = map[string]KeyEntry
 
-// computeNextOrder returns the Order of the successor of k in the generation of numberFloor.
+// computeNextOrder returns the Order of the successor of k above the orders of each history that precedes numberFloor.
 func (k StreamKey) computeNextOrder(numberFloor uint64) uint64 {
 	firstOrder := (firstCountedOrder + numberFloor) &^ 1
 	if k.Order == 0 && k.Digest == nil {

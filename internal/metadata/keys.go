@@ -28,7 +28,7 @@ var ErrInvalidKey = errors.New("stream key is not valid")
 type StreamKey struct {
 	// Digest is the SHA-256 of the key, or nil if the stream has none.
 	Digest []byte `json:"digest,omitempty"`
-	// Order counts the changes, from a base that rises with each restore. It is even only for a first key. Earlier
+	// Order counts the changes, from a base that rises with each restore and cold start. It is even only for a first key. Earlier
 	// releases have stored lower values: 61c0118 the time in microseconds, and 074a7c2 none.
 	Order uint64 `json:"order,omitempty"`
 }

@@ -35,7 +35,7 @@ func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 }
 
 func (c *Client) getNextOrder(current StreamKey) uint64 {
-	return current.computeNextOrder(c.GetPosition().Generation.NumberFloor)
+	return current.computeNextOrder(c.getLostHistoryFloor())
 }
 
 func (c *Client) newReplacementQueue() *batching.Queue[streamWrite, int64] {

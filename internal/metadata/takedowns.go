@@ -29,8 +29,7 @@ func (c *Client) TakeDownStream(ctx context.Context, stream string, retireRecord
 			return streamChange{}, err
 		}
 		current := previous.Record
-		// A restored record may be older than the lost ones, whose epochs and numbers are below the floor.
-		floor := c.GetPosition().Generation.NumberFloor
+		floor := c.getLostHistoryFloor() // The record may be older than lost ones.
 		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.getWriter(), true

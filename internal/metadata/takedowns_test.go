@@ -1,10 +1,13 @@
 package metadata_test
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
@@ -54,5 +57,47 @@ func TestRestoreOmitsTheKeyOfATakedown(t *testing.T) {
 	}
 	if restored, err := maintenance.CreateBackup(t.Context(), time.Now()); len(restored.KeyDigests) != 1 || restored.KeyDigests["kept"] == nil || len(restored.Takedowns) != 2 {
 		t.Errorf("backup = %+v, %v; expected both takedowns, and only the key of stream kept", restored, err)
+	}
+}
+
+// No running node has evidence of the rollback, so etcd accepts the commands. The server with the lost history reports later.
+func TestRevocationsAfterAColdStartOutrankALostHistory(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t, 1)
+	oldVolume := copyVolume(t, etcd)
+	startNode := func(id cluster.NodeID) (*metadata.Client, func()) {
+		client := newClient(t, etcd.NewOptions(t, newMember(id)))
+		stopClient := peertest.StartService(t, client.Run)
+		requireSuccess(t, client.WaitForRegistration(t.Context()))
+		return client, stopClient
+	}
+	rotateKey := func(client *metadata.Client, stream string) metadata.StreamKey {
+		_, err := client.RotateKey(t.Context(), stream)
+		current, readErr := client.ReadRevocation(t.Context(), stream)
+		requireSuccess(t, errors.Join(err, readErr))
+		return current.Key
+	}
+	earlier, stopEarlier := startNode("a")
+	lostEntries := make(metadata.KeyEntries)
+	for _, stream := range slices.Repeat([]string{"removed", "rotated"}, 3) {
+		lostEntries[stream] = metadata.KeyEntry{Key: rotateKey(earlier, stream)}
+	}
+	lostNumber := uint64(time.Now().UnixMicro())
+	lostRecord := swapRecord(t, earlier, metadata.StreamRecord{Stream: "removed", Live: true, Epoch: 5, FirstNumber: 1, Ceiling: lostNumber})
+	stopEarlier()
+	replaceVolume(t, etcd, oldVolume)
+
+	later, _ := startNode("b")
+	requireSuccess(t, later.TakeDownStream(t.Context(), "removed", ownership.BuildTakedownRecord))
+	rotateKey(later, "rotated")
+	expectedKey := rotateKey(later, "rotated")
+	requireSuccess(t, later.SyncKeyTable(t.Context()))
+	table := later.GetKeyTable()
+	table.MergeEntries(lostEntries)
+	if entry := table.GetEntry("removed"); entry.Key.Digest != nil || entry.Takedown.Epoch < lostRecord.Epoch || entry.Takedown.LastNumber < lostNumber {
+		t.Errorf("entry = %+v, expected no key, and a takedown of epoch %d and number %d", entry, lostRecord.Epoch, lostNumber)
+	}
+	if key := table.GetEntry("rotated").Key; !bytes.Equal(key.Digest, expectedKey.Digest) {
+		t.Errorf("key = %+v, expected %+v from after the cold start", key, expectedKey)
 	}
 }

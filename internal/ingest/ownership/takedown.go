@@ -29,11 +29,11 @@ func (n *Node) RefreshRecord(now time.Time, name string) {
 	n.endEvent(s)
 }
 
-// SealEpoch stops this server's saves in epoch, which a takedown has closed. It needs no metadata store.
+// SealEpoch stops this server's saves in epoch and all earlier ones, which a takedown has closed. It needs no metadata store.
 func (n *Node) SealEpoch(now time.Time, name string, epoch uint64) {
 	n.beginEvent(now)
-	s := n.findHeldStream(name, epoch)
-	if s != nil {
+	s := n.streamsByName[name]
+	if s != nil && s.role != roleNone && s.record.Epoch <= epoch {
 		s.sealEpoch(ReasonFailover)
 	}
 	n.endEvent(s)
