@@ -90,6 +90,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
 - [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
 - [retry-budget](retry-budget.md): The viewer's retry budget
+- [review-of-limits-and-replaced-tests](review-of-limits-and-replaced-tests.md): Review of the limits and the replaced tests
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [scale-runs](scale-runs.md): Climbing to full scale
