@@ -42,6 +42,7 @@ func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
 	pacer := broadcast.NewPacer()
 	return &receiver{session: s, uploads: uploads, startedAt: time.Now(), segmenter: segmenter.New(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: partDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
+		StartDelay: s.openDuration,
 		EmitPart: func(part segmenter.Part) error {
 			pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.
 			return uploads.addPart(part)

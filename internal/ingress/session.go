@@ -31,6 +31,8 @@ type session struct {
 	// cancel closes the connection. The first cause is the result of the session.
 	cancel          context.CancelCauseFunc
 	isAuthenticated bool
+	// openDuration includes the wait for the replacement of a half-open connection.
+	openDuration time.Duration
 }
 
 func (s *session) runSession(ctx context.Context) error {
@@ -91,7 +93,10 @@ func (s *session) readCredentials() (*client.Publisher, error) {
 func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher) error {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	return classifyClusterError(publisher.OpenBroadcast(ctx))
+	startedAt := time.Now()
+	err := publisher.OpenBroadcast(ctx)
+	s.openDuration = time.Since(startedAt)
+	return classifyClusterError(err)
 }
 
 func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher) error {

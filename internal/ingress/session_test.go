@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -60,6 +63,13 @@ func (c *fakeConnection) ReceiveMedia(sink Sink) (err error) {
 	return io.EOF
 }
 
+func newTestService(transport http.RoundTripper) *Service {
+	return NewService(Options{
+		DirectoryURLs: []string{"http://directory.invalid"}, Transport: transport, SegmentDuration: 2 * time.Second, MaxSegmentBytes: 1 << 20,
+		MaxBroadcastCount: 1, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+}
+
 func TestSessionEndsInBoundedTime(t *testing.T) {
 	for behavior, expected := range map[string]struct {
 		result   string
@@ -70,10 +80,7 @@ func TestSessionEndsInBoundedTime(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var openCount atomic.Int64
-			service := NewService(Options{
-				DirectoryURLs: []string{"http://directory.invalid"}, Transport: failingCluster{&openCount}, SegmentDuration: 2 * time.Second, MaxSegmentBytes: 1 << 20,
-				MaxBroadcastCount: 1, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-			})
+			service := newTestService(failingCluster{&openCount})
 			connection, start := &fakeConnection{behavior: behavior}, time.Now()
 			connection.closed, connection.cancel = context.WithCancel(t.Context())
 			service.ServeConnection(t.Context(), "fake", connection)
@@ -85,6 +92,40 @@ func TestSessionEndsInBoundedTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// busyCluster refuses open requests until freeAt, and passes each upload to onUpload.
+type busyCluster struct {
+	failingCluster
+	freeAt   time.Time
+	onUpload func()
+}
+
+func (c busyCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+	if time.Now().Before(c.freeAt) {
+		recorder := httptest.NewRecorder()
+		api.WriteError(recorder, api.NewProblem(http.StatusConflict, api.ProblemStreamBusy, "the previous broadcast is active"))
+		response := recorder.Result()
+		response.Request = request
+		return response, nil
+	}
+	if strings.Contains(request.URL.Path, "/segments/") {
+		c.onUpload()
+	}
+	return c.failingCluster.RoundTrip(request)
+}
+
+func TestReconnectUploadsWithinOneSecondOfMediaAndThreeSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, start := &fakeConnection{behavior: "no save"}, time.Now()
+		connection.closed, connection.cancel = context.WithCancel(t.Context())
+		getUploadDelay := sync.OnceValue(func() time.Duration { return time.Since(start) })
+		cluster := busyCluster{failingCluster{new(atomic.Int64)}, start.Add(api.HeartbeatInterval + api.HeartbeatTimeout), func() { getUploadDelay() }}
+		newTestService(cluster).ServeConnection(t.Context(), "fake", connection)
+		if delay := getUploadDelay(); delay < 3*time.Second || delay > 4*time.Second {
+			t.Errorf("first upload after %v, expected 3 to 4 s", delay)
+		}
+	})
 }
 
 func TestHandshakesAreBoundedForEachAddressAndInAll(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
 )
 
@@ -27,4 +28,17 @@ func TestCutterMarksALossThatOnlyAPartialPacketShows(t *testing.T) {
 	if err != nil || len(segments) != 2 || !segments[1].Discontinuity {
 		t.Errorf("%d segments and the error %v, expected a second one with a discontinuity", len(segments), err)
 	}
+}
+
+func TestCutterMarksALossOfAMultipleOf16Packets(t *testing.T) {
+	input := encodeMPEGTS(t, 6, "-an", "-g", "999", "-pat_period", "100", "-sdt_period", "100")
+	segments, err := cutSegments(slices.Concat(input[:50*packetSize], input[82*packetSize:]), 2*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if len(segments) != 2 || !segments[1].Discontinuity {
+			t.Errorf("the loss of 32 video packets gives %d segments, expected a second one with a discontinuity", len(segments))
+		}
+	})
 }

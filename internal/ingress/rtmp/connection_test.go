@@ -13,7 +13,6 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 
 	"bitlark.example/bitlark/internal/ingress/ingresstest"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
 )
 
@@ -200,23 +199,6 @@ func TestEncoderQuirksLoseNoVideo(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestLateAudioIsSavedBeforeTheNextKeyframe(t *testing.T) {
-	g := generator{firstAudioIndex: 60}
-	_, recorder, err := receiveInput(t, g.generateInput())
-	if err != nil {
-		t.Fatal(err)
-	}
-	savedCount := 0
-	for _, segment := range recorder.Segments {
-		savedCount += bytes.Count(segment.Body, []byte("\xFC\x21\x10"))
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := frameCount - g.firstAudioIndex; savedCount != expected {
-			t.Errorf("%d audio frames are saved, expected %d", savedCount, expected)
-		}
-	})
 }
 
 func TestLargeConnectIsRefusedCheaply(t *testing.T) {

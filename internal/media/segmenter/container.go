@@ -10,6 +10,8 @@ import (
 // container multiplexes the frames of one period.
 type container interface {
 	getContentType() string
+	// addAudioTrack reports whether a container of only video has added a track of format within the current segment.
+	addAudioTrack(format *elementary.Format) (bool, error)
 	// writeFrame takes a frame with output times, and does not retain its units.
 	writeFrame(frame elementary.Frame) error
 	// takePart returns the frames since the previous call, whose main track lasts until end.
@@ -20,7 +22,7 @@ type container interface {
 // newContainer prefers MPEG-TS, because GStreamer neither joins fragmented MP4 nor follows its
 // discontinuities (journal/ingress-container.md).
 func newContainer(formats [kindCount]*elementary.Format, prefersMP4 bool) (container, error) {
-	needsMP4 := func(format *elementary.Format) bool { return format != nil && convertCodec(format.Codec) == nil }
+	needsMP4 := func(format *elementary.Format) bool { return format != nil && getStreamType(format.Codec) == 0 }
 	if prefersMP4 || slices.ContainsFunc(formats[:], needsMP4) {
 		return newMP4Container(formats)
 	}

@@ -5,8 +5,10 @@
 // parts. The invariants are:
 //
 //   - A part contains only whole frames, and the concatenated parts of a segment are a complete file.
-//   - A segment starts at a keyframe, unless the previous one has reached the size or duration limit.
+//   - A segment starts at a keyframe, unless the previous one has reached the size or duration limit, or the
+//     audio has changed between keyframes. In the latter case the period also starts without one.
 //   - Within a period, every frame of its tracks is written. A loss, a timestamp jump and a change
 //     of tracks or formats end the period, and the first part of the next one is marked as a discontinuity.
+//     Audio that starts late joins a period of MPEG-TS, which then ends at the next keyframe.
 //   - The Segmenter reads no clock, so its output depends only on its input.
 package segmenter

@@ -42,6 +42,9 @@ func newMP4Container(formats [kindCount]*elementary.Format) (container, error) {
 
 func (c *mp4Container) getContentType() string { return media.ContentTypeMP4 }
 
+// addAudioTrack adds no track, because the initialization section precedes the segment.
+func (c *mp4Container) addAudioTrack(*elementary.Format) (bool, error) { return false, nil }
+
 func (c *mp4Container) writeFrame(frame elementary.Frame) error {
 	kind, start := getKind(frame), len(c.payloads)
 	_, isAV1 := frame.Format.Codec.(*codecs.AV1)

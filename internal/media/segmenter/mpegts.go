@@ -2,12 +2,13 @@ package segmenter
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
 	"time"
 
+	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
@@ -25,39 +26,68 @@ const (
 // transportContainer writes MPEG-TS. Each part starts with the program tables.
 type transportContainer struct {
 	// writer writes only the tables. Its frame methods cost nine times as much as packetizer (journal/ingress-cost.md).
-	writer      mpegts.Writer
+	writer      *astits.Muxer
 	packetizers [kindCount]packetizer
 	payload     []byte // Reused for each PES packet.
 	output      bytes.Buffer
 }
 
-// convertCodec returns nil for a codec that players do not accept in MPEG-TS.
-func convertCodec(codec codecs.Codec) tscodecs.Codec {
-	switch codec := codec.(type) {
+// getStreamType returns 0 for a codec that players do not accept in MPEG-TS.
+func getStreamType(codec codecs.Codec) astits.StreamType {
+	switch codec.(type) {
 	case *codecs.H264:
-		return &tscodecs.H264{}
+		return astits.StreamTypeH264Video
 	case *codecs.H265:
-		return &tscodecs.H265{}
+		return astits.StreamTypeH265Video
 	case *codecs.MPEG4Audio:
-		return &tscodecs.MPEG4Audio{Config: codec.Config}
+		return astits.StreamTypeAACAudio
 	case *codecs.MPEG1Audio:
-		return &tscodecs.MPEG1Audio{}
+		return astits.StreamTypeMPEG1Audio
 	case *codecs.AC3:
-		return &tscodecs.AC3{SampleRate: codec.SampleRate, ChannelCount: codec.ChannelCount}
+		return astits.StreamTypeAC3Audio
 	}
-	return nil
+	return 0
 }
 
 func newTransportContainer(formats [kindCount]*elementary.Format) (container, error) {
 	c := &transportContainer{}
-	c.writer.W = &c.output
+	c.writer = astits.NewMuxer(context.Background(), &c.output)
 	for kind, format := range formats {
-		if format != nil {
-			c.packetizers[kind] = packetizer{pid: firstTrackPID + uint16(kind), carriesClock: len(c.writer.Tracks) == 0}
-			c.writer.Tracks = append(c.writer.Tracks, &mpegts.Track{PID: c.packetizers[kind].pid, Codec: convertCodec(format.Codec)})
+		if format == nil {
+			continue
+		}
+		if err := c.addTrack(trackKind(kind), format); err != nil {
+			return nil, err
 		}
 	}
-	return c, c.writer.Initialize()
+	return c, nil
+}
+
+// addTrack gives the program clock to the first track.
+func (c *transportContainer) addTrack(kind trackKind, format *elementary.Format) error {
+	track := astits.PMTElementaryStream{ElementaryPID: firstTrackPID + uint16(kind), StreamType: getStreamType(format.Codec)}
+	if track.StreamType == astits.StreamTypeAC3Audio {
+		track.ElementaryStreamDescriptors = []*astits.Descriptor{{
+			Tag: astits.DescriptorTagRegistration, Length: 4, Registration: &astits.DescriptorRegistration{FormatIdentifier: binary.BigEndian.Uint32([]byte("AC-3"))},
+		}}
+	}
+	c.packetizers[kind] = packetizer{pid: track.ElementaryPID, carriesClock: !c.packetizers[kindVideo].carriesClock}
+	if c.packetizers[kind].carriesClock {
+		c.writer.SetPCRPID(track.ElementaryPID)
+	}
+	return c.writer.AddElementaryStream(track)
+}
+
+// addAudioTrack writes the next version of the PMT.
+func (c *transportContainer) addAudioTrack(format *elementary.Format) (bool, error) {
+	if getStreamType(format.Codec) == 0 {
+		return false, nil
+	}
+	if err := c.addTrack(kindAudio, format); err != nil {
+		return false, err
+	}
+	_, err := c.writer.WriteTables()
+	return true, err
 }
 
 func (c *transportContainer) getContentType() string { return media.ContentTypeMPEGTS }

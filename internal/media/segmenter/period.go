@@ -10,6 +10,8 @@ import (
 const (
 	// maxSegmentDuration is the duration at which a segment ends without a keyframe.
 	maxSegmentDuration = 30 * time.Second
+	// minFirstSegmentDuration limits the effect of Options.StartDelay.
+	minFirstSegmentDuration = time.Second
 	// maxTimestampStep is how far a timestamp may fall, or advance beyond all tracks of a period with audio.
 	maxTimestampStep = time.Second
 	// maxTrackSilence is how far one track may advance alone before the other counts as stopped. It is also the
@@ -79,17 +81,24 @@ type period struct {
 	main      trackKind
 	offset    time.Duration
 	clocks    [kindCount]trackClock
-	// hasNewAudio is true while the container has no track for the audio, and hasAudioGap after a gap in
+	// hasNewAudio is true while the container has no track for the audio, and hasAudioGap after a late start or a gap of
 	// only the audio. Either ends the period at the next keyframe.
 	hasNewAudio, hasAudioGap bool
+	// pendingAudio is the audio of the next period, with a size of pendingBytes.
+	pendingAudio []elementary.Frame
+	pendingBytes int
 
 	part                    Part // The flags of the current part.
 	partStart, segmentStart time.Duration
 	segmentBytes            int
+	targetDuration          time.Duration // Of the current segment.
 }
 
 func newPeriod(options Options, formats [kindCount]*elementary.Format, offset time.Duration, discontinuity bool) (_ *period, err error) {
 	p := &period{options: options, formats: formats, offset: offset, part: Part{IsIndependent: true, Discontinuity: discontinuity}}
+	if p.targetDuration = options.SegmentDuration; !discontinuity {
+		p.targetDuration = max(options.SegmentDuration-options.StartDelay, min(options.SegmentDuration, minFirstSegmentDuration))
+	}
 	if formats[kindVideo] == nil {
 		p.main = kindAudio
 	}
@@ -102,6 +111,9 @@ func newPeriod(options Options, formats [kindCount]*elementary.Format, offset ti
 // canContinue reports whether frame belongs to this period.
 func (p *period) canContinue(frame elementary.Frame) bool {
 	kind, dts := getKind(frame), frame.DTS+p.offset
+	if p.pendingBytes > p.options.MaxSegmentBytes/16 {
+		return false
+	}
 	if frame.Format != p.formats[kind] {
 		return kind != p.main && (kind == kindAudio || !frame.IsKeyframe)
 	}
@@ -127,6 +139,9 @@ func (p *period) hasStopped(kind trackKind) bool {
 
 func (p *period) addFrame(frame elementary.Frame) error {
 	kind, size := getKind(frame), estimateSize(frame)
+	if p.isAudioChange(frame) {
+		return p.addChangedAudio(frame)
+	}
 	if frame.Format != p.formats[kind] {
 		p.hasNewAudio = p.hasNewAudio || kind == kindAudio
 		return nil
@@ -143,7 +158,7 @@ func (p *period) addFrame(frame elementary.Frame) error {
 		elapsed := dts - p.segmentStart
 		// The tolerance keeps a keyframe interval just below the target from doubling the duration.
 		// The rest of MaxSegmentBytes is for the audio before the next video frame.
-		isLast := (frame.IsKeyframe && elapsed >= p.options.SegmentDuration*9/10) || elapsed >= maxSegmentDuration ||
+		isLast := (frame.IsKeyframe && elapsed >= p.targetDuration*9/10) || elapsed >= maxSegmentDuration ||
 			p.segmentBytes+size > p.options.MaxSegmentBytes/16*15
 		if isLast || dts+p.clocks[kind].duration-p.partStart > p.options.PartDuration+time.Millisecond {
 			if err := p.emitPart(dts, isLast); err != nil {
@@ -172,7 +187,7 @@ func (p *period) emitPart(end time.Duration, isLast bool) (err error) {
 		return err
 	}
 	if p.part, p.partStart = (Part{}), end; isLast {
-		p.segmentStart, p.segmentBytes = end, 0
+		p.segmentStart, p.segmentBytes, p.targetDuration = end, 0, p.options.SegmentDuration
 	}
 	return p.options.EmitPart(part)
 }

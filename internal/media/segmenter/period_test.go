@@ -2,48 +2,72 @@ package segmenter
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
 )
 
-// countOmittedAudioFrames writes 12 s of video with a keyframe every 8 s, and audio from audioStart on.
-func countOmittedAudioFrames(t *testing.T, audioStart time.Duration) (omittedCount int) {
-	t.Helper()
-	audioUnit := []byte("audio frame")
-	segmenter := New(Options{SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20, EmitPart: func(part Part) error {
-		omittedCount -= bytes.Count(part.Body, audioUnit) // Each frame fits one transport packet.
-		return nil
-	}})
-	video := &elementary.Format{Codec: &codecs.H264{}, ClockRate: 90000}
-	audio := &elementary.Format{Codec: &codecs.AC3{SampleRate: 48000, ChannelCount: 2}, ClockRate: 48000}
-	var err error
-	for dts := time.Duration(0); dts < 12*time.Second && err == nil; dts += 32 * time.Millisecond {
-		err = segmenter.WriteFrame(elementary.Frame{Format: video, DTS: dts, PTS: dts, IsKeyframe: dts%(8*time.Second) == 0, Units: [][]byte{{0x41}}})
-		if err == nil && dts >= audioStart {
-			omittedCount++
-			err = segmenter.WriteFrame(elementary.Frame{Format: audio, DTS: dts, PTS: dts, IsKeyframe: true, SampleCount: 1536, Units: [][]byte{audioUnit}})
+// The input has 12 s of video with a keyframe every 8 s, and audio that starts or changes at changeTime.
+func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
+	newAudioFormat := func(sampleRate int) *elementary.Format {
+		config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: 2}
+		return &elementary.Format{Codec: &codecs.MPEG4Audio{Config: config}, ClockRate: int64(sampleRate)}
+	}
+	aac, opus := newAudioFormat(48000), &elementary.Format{Codec: &codecs.Opus{ChannelCount: 2}, ClockRate: 48000}
+	for name, formats := range map[string][2]*elementary.Format{
+		"late AAC": {nil, aac}, "late Opus": {nil, opus}, "sample rate": {aac, newAudioFormat(32000)}, "codec": {aac, opus},
+	} {
+		for _, changeTime := range []time.Duration{time.Second, 3 * time.Second, 7800 * time.Millisecond, 9 * time.Second} {
+			for _, prefersMP4 := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s at %v, MP4 %t", name, changeTime, prefersMP4), func(t *testing.T) {
+					checkAudioChange(t, formats, changeTime, prefersMP4)
+				})
+			}
 		}
 	}
-	if err := errors.Join(err, segmenter.Flush()); err != nil {
-		t.Fatal(err)
-	}
-	return omittedCount
 }
 
-func TestAudioThatStartsLateIsSavedBeforeTheNextKeyframe(t *testing.T) {
-	if omittedCount := countOmittedAudioFrames(t, time.Second); omittedCount != 0 {
-		t.Fatalf("audio that starts after 1 s lacks %d frames, expected 0", omittedCount)
-	}
-	omittedCount := countOmittedAudioFrames(t, 3*time.Second)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if omittedCount != 0 {
-			t.Errorf("audio that starts after 3 s lacks %d frames, expected 0", omittedCount)
+func checkAudioChange(t *testing.T, formats [2]*elementary.Format, changeTime time.Duration, prefersMP4 bool) {
+	missingCounts, discontinuityCount := map[string]int{"audio frame": 0, "video frame": 0}, 0
+	segmenter := New(Options{SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20, PrefersMP4: prefersMP4, EmitPart: func(part Part) error {
+		for unit := range missingCounts {
+			missingCounts[unit] -= bytes.Count(part.Body, []byte(unit)) // Each frame fits one transport packet.
 		}
-	})
+		if part.Discontinuity {
+			if discontinuityCount++; formats[0] == nil && part.ContentType == media.ContentTypeMPEGTS && !part.IsIndependent {
+				t.Error("late audio starts an MPEG-TS segment without a keyframe")
+			}
+		}
+		return nil
+	}})
+	writeFrame := func(frame elementary.Frame, unit string) {
+		missingCounts[unit]++
+		frame.PTS, frame.Units = frame.DTS, [][]byte{[]byte(unit)}
+		if err := segmenter.WriteFrame(frame); err != nil {
+			t.Fatal(err)
+		}
+	}
+	video := &elementary.Format{Codec: &codecs.H264{SPS: []byte("\x67\x42\xC0\x1E\xDA\x79\x00"), PPS: []byte("\x68\xCE")}, ClockRate: 90000}
+	const frameDuration = 32 * time.Millisecond
+	for dts, audio := time.Duration(0), formats[0]; dts < 12*time.Second; dts += frameDuration {
+		if writeFrame(elementary.Frame{Format: video, DTS: dts, IsKeyframe: dts%(8*time.Second) == 0}, "video frame"); dts >= changeTime {
+			audio = formats[1]
+		}
+		if audio != nil {
+			writeFrame(elementary.Frame{Format: audio, DTS: dts, IsKeyframe: true, SampleCount: elementary.ConvertToTicks(frameDuration, audio.ClockRate)}, "audio frame")
+		}
+	}
+	expectedCount := 1
+	if formats[0] == nil && changeTime < probeDuration {
+		expectedCount = 0
+	}
+	if err := segmenter.Flush(); err != nil || missingCounts["audio frame"] != 0 || missingCounts["video frame"] != 0 || discontinuityCount != expectedCount {
+		t.Errorf("error %v, missing frames %v and %d discontinuities, expected no missing frame and %d discontinuities", err, missingCounts, discontinuityCount, expectedCount)
+	}
 }

@@ -45,13 +45,17 @@ func (p *probe) addFrame(frame elementary.Frame) {
 			return isReplaced || (p.expectsVideo && (frame.DTS-audio.DTS).Abs() > maxAudioLead)
 		})
 	}
+	if p.frames, p.size = append(p.frames, cloneFrame(frame)), p.size+estimateSize(frame); p.formats[kind] == nil || kind == kindAudio {
+		p.formats[kind] = frame.Format
+	}
+}
+
+func cloneFrame(frame elementary.Frame) elementary.Frame {
 	frame.Units = slices.Clone(frame.Units)
 	for index, unit := range frame.Units {
 		frame.Units[index] = bytes.Clone(unit)
 	}
-	if p.frames, p.size = append(p.frames, frame), p.size+estimateSize(frame); p.formats[kind] == nil || kind == kindAudio {
-		p.formats[kind] = frame.Format
-	}
+	return frame
 }
 
 // discardFrames requires that p has only audio.

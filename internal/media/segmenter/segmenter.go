@@ -24,6 +24,8 @@ type Part struct {
 type Options struct {
 	// SegmentDuration is a target: a segment ends at the first keyframe at about that duration or later.
 	SegmentDuration time.Duration
+	// StartDelay is how long the encoder has waited to start. It is subtracted from the target of the first segment.
+	StartDelay time.Duration
 	// PartDuration is the longest duration of a part at a constant frame rate.
 	PartDuration time.Duration
 	// MaxSegmentBytes is the size that a segment does not exceed, unless a few frames do.
@@ -53,6 +55,9 @@ func New(options Options) *Segmenter {
 func (s *Segmenter) WriteFrame(frame elementary.Frame) error {
 	if s.period != nil {
 		if s.period.canContinue(frame) {
+			if s.period.isAudioChangeDue(frame) {
+				return s.splitPeriod(frame)
+			}
 			return s.period.addFrame(frame)
 		}
 		if err := s.endPeriod(); err != nil {
@@ -92,6 +97,10 @@ func (s *Segmenter) startPeriod() (err error) {
 		return err
 	}
 	s.probe = probe{expectsVideo: s.period.main == kindVideo}
+	return s.writeFrames(frames)
+}
+
+func (s *Segmenter) writeFrames(frames []elementary.Frame) error {
 	for _, frame := range frames {
 		if err := s.WriteFrame(frame); err != nil {
 			return err
@@ -104,6 +113,9 @@ func (s *Segmenter) endPeriod() (err error) {
 	if ended := s.period; ended != nil {
 		s.period, s.probe.expectsVideo = nil, ended.main == kindVideo && !ended.hasStopped(kindVideo)
 		s.previousEnd, err = ended.finishPeriod()
+		for _, frame := range ended.pendingAudio {
+			s.probe.addFrame(frame)
+		}
 	}
 	return err
 }
