@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -27,9 +28,11 @@ func (p *Publisher) OpenBroadcast(ctx context.Context) error {
 	}
 	p.isOpened = true
 	deadline := time.Now().Add(busyTimeout)
-	result, err := p.sendOpenRequest(ctx)
-	for hasProblemType(err, api.ProblemStreamBusy) && time.Now().Before(deadline) && timing.SleepFor(ctx, busyRetryDelay) {
-		result, err = p.sendOpenRequest(ctx)
+	isWaiting := true
+	result, err := p.sendOpenRequest(ctx, isWaiting)
+	for hasProblemType(err, api.ProblemStreamBusy) && isWaiting && timing.SleepFor(ctx, busyRetryDelay) {
+		isWaiting = time.Now().Before(deadline)
+		result, err = p.sendOpenRequest(ctx, isWaiting)
 	}
 	if err != nil {
 		return fmt.Errorf("open a broadcast of stream %s: %w", p.options.Stream, err)
@@ -61,7 +64,7 @@ func (p *Publisher) renewBroadcast(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err = p.sendOpenRequest(ctx); hasProblemType(err, api.ProblemBroadcastReplaced, api.ProblemStreamBusy) {
+	if _, err = p.sendOpenRequest(ctx, false); hasProblemType(err, api.ProblemBroadcastReplaced, api.ProblemStreamBusy) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.replacedErr = err
@@ -70,10 +73,12 @@ func (p *Publisher) renewBroadcast(ctx context.Context) error {
 }
 
 // sendOpenRequest opens the current broadcast, or a new one if the cluster has ended that one without a successor.
-func (p *Publisher) sendOpenRequest(ctx context.Context) (api.OpenResult, error) {
+// With isWaiting, stream health does not count the answer api.ProblemStreamBusy.
+func (p *Publisher) sendOpenRequest(ctx context.Context, isWaiting bool) (api.OpenResult, error) {
 	for {
 		broadcastID := p.GetBroadcastID()
 		request := p.newRequest(http.MethodPut, broadcastID, maxUploadHedgeDelay)
+		request.header.Set(api.HeaderWaiting, strconv.FormatBool(isWaiting))
 		request.onRetry = func(error) {} // PublisherOptions.OnRetry need not allow concurrent calls.
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {

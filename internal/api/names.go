@@ -29,6 +29,7 @@ const (
 const (
 	HeaderDuration      = "Bitlark-Duration"
 	HeaderBitrate       = "Bitlark-Bitrate"
+	HeaderWaiting       = "Bitlark-Waiting"    // "true" on an open request that its client repeats after ProblemStreamBusy.
 	HeaderRequestID     = "Bitlark-Request-Id" // Set by a directory node, on each of its attempts of one upload.
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"

@@ -107,6 +107,13 @@ func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 			stream.t.Errorf("%d discontinuities, expected %d", actual, expected)
 		}
 	}
+	checkRejections := func(stream ingressStream, isExpected bool) {
+		stream.t.Helper()
+		health, err := c.Admin.GetStreamHealth(t.Context(), stream.name)
+		if requireNoError(stream.t, err); (health.LastRejection != nil) != isExpected {
+			stream.t.Errorf("last rejection = %+v, expected one: %t", health.LastRejection, isExpected)
+		}
+	}
 	tests := make(map[string]func(*testing.T, ingressStream))
 	for protocol, baseURLs := range map[string][]string{"rtmp": c.RTMPURLs, "srt": c.SRTURLs} {
 		startLiveEncoder := func(stream ingressStream) *externalProgram {
@@ -121,6 +128,7 @@ func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 			checkFailure(t, startFilePublisher(t, "ffmpeg", path, stream.buildURL(baseURLs[1])), map[string]string{"rtmp": "another encoder", "srt": "failed"}[protocol])
 			stream.waitForSaves(1)
 			checkDiscontinuities(stream, 0)
+			checkRejections(stream, true)
 		}
 		tests[protocol+"-revoked-key"] = func(t *testing.T, stream ingressStream) {
 			defer checkFailure(t, startLiveEncoder(stream), "")
@@ -137,6 +145,7 @@ func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 				requireNoError(t, first.Signal(signal))
 				startFilePublisher(t, "ffmpeg", path, stream.buildURL(baseURLs[1]))
 				stream.waitForSaves(2)
+				checkRejections(stream, false)
 				_ = first.Signal(syscall.SIGCONT) // It fails for the killed encoder.
 				checkFailure(t, first, "")
 				stream.waitForSaves(1)

@@ -120,6 +120,9 @@ func (t *Tracker) RecordRejection(request *http.Request, cause error) {
 	if !isProblem {
 		problem = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "%v", cause)
 	}
+	if problem.Type == api.ProblemStreamBusy && request.Header.Get(api.HeaderWaiting) == "true" {
+		return // The refusal is not final: each reconnect waits until its predecessor is silent.
+	}
 	rejection := api.UploadRejection{Node: string(t.self), Status: problem.Status, Type: problem.Type, Detail: fmt.Sprintf("%.300s", problem.Detail)}
 	isFirstRejection := false
 	t.updateEntry(stream, false, func(e *entry, now time.Time) {
