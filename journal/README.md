@@ -45,6 +45,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
+- [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
 - [ingress-container](ingress-container.md): The container of the ingress's segments
 - [ingress-cost](ingress-cost.md): The cost of the ingress
 - [ingress-protocols](ingress-protocols.md): The ingress's protocols and its place in the cluster

@@ -96,9 +96,7 @@ type period struct {
 
 func newPeriod(options Options, formats [kindCount]*elementary.Format, offset time.Duration, discontinuity bool) (_ *period, err error) {
 	p := &period{options: options, formats: formats, offset: offset, part: Part{IsIndependent: true, Discontinuity: discontinuity}}
-	if p.targetDuration = options.SegmentDuration; !discontinuity {
-		p.targetDuration = max(options.SegmentDuration-options.StartDelay, min(options.SegmentDuration, minFirstSegmentDuration))
-	}
+	p.targetDuration = options.subtractStartDelay(options.SegmentDuration, !discontinuity)
 	if formats[kindVideo] == nil {
 		p.main = kindAudio
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
 )
 
-// The input has 12 s of video with a keyframe every 8 s, and audio that starts or changes at changeTime.
+// The input has 17 s of video with a keyframe every 8 s, and audio that starts or changes at changeTime.
 func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
 	newAudioFormat := func(sampleRate int) *elementary.Format {
 		config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: 2}
@@ -22,6 +23,7 @@ func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
 	aac, opus := newAudioFormat(48000), &elementary.Format{Codec: &codecs.Opus{ChannelCount: 2}, ClockRate: 48000}
 	for name, formats := range map[string][2]*elementary.Format{
 		"late AAC": {nil, aac}, "late Opus": {nil, opus}, "sample rate": {aac, newAudioFormat(32000)}, "codec": {aac, opus},
+		"late AC-3": {nil, {Codec: &codecs.AC3{SampleRate: 48000, ChannelCount: 2}, ClockRate: 48000}},
 	} {
 		for _, changeTime := range []time.Duration{time.Second, 3 * time.Second, 7800 * time.Millisecond, 9 * time.Second} {
 			for _, prefersMP4 := range []bool{false, true} {
@@ -33,7 +35,13 @@ func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
 	}
 }
 
-func checkAudioChange(t *testing.T, formats [2]*elementary.Format, changeTime time.Duration, prefersMP4 bool) {
+func TestAudioThatChangesAtTheStartOfAPeriodLosesNoFrame(t *testing.T) {
+	formats := [2]*elementary.Format{{Codec: &codecs.Opus{ChannelCount: 1}, ClockRate: 48000}, {Codec: &codecs.Opus{ChannelCount: 2}, ClockRate: 48000}}
+	checkAudioChange(t, formats, time.Second, false)
+	knownissue.ExpectFailure(t, func(t testing.TB) { checkAudioChange(t, formats, 300*time.Millisecond, false) })
+}
+
+func checkAudioChange(t testing.TB, formats [2]*elementary.Format, changeTime time.Duration, prefersMP4 bool) {
 	missingCounts, discontinuityCount := map[string]int{"audio frame": 0, "video frame": 0}, 0
 	segmenter := New(Options{SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20, PrefersMP4: prefersMP4, EmitPart: func(part Part) error {
 		for unit := range missingCounts {
@@ -55,7 +63,7 @@ func checkAudioChange(t *testing.T, formats [2]*elementary.Format, changeTime ti
 	}
 	video := &elementary.Format{Codec: &codecs.H264{SPS: []byte("\x67\x42\xC0\x1E\xDA\x79\x00"), PPS: []byte("\x68\xCE")}, ClockRate: 90000}
 	const frameDuration = 32 * time.Millisecond
-	for dts, audio := time.Duration(0), formats[0]; dts < 12*time.Second; dts += frameDuration {
+	for dts, audio := time.Duration(0), formats[0]; dts < 17*time.Second; dts += frameDuration {
 		if writeFrame(elementary.Frame{Format: video, DTS: dts, IsKeyframe: dts%(8*time.Second) == 0}, "video frame"); dts >= changeTime {
 			audio = formats[1]
 		}

@@ -70,11 +70,10 @@ func (p *probe) canStartPeriod() bool {
 	return p.formats[kindVideo] != nil || (len(p.frames) > 0 && !p.expectsVideo)
 }
 
-func (p *probe) isComplete(maxBytes int) bool {
+func (p *probe) isComplete(maxBytes int, duration time.Duration) bool {
 	if p.size > maxBytes || len(p.frames) >= maxProbeFrameCount {
 		return true
 	}
-	duration := probeDuration
 	if !slices.Contains(p.formats[:], nil) {
 		duration = interleaveDuration
 	}

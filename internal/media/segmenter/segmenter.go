@@ -35,6 +35,14 @@ type Options struct {
 	EmitPart   func(Part) error
 }
 
+// subtractStartDelay shortens duration in the first period, but not below minFirstSegmentDuration.
+func (o Options) subtractStartDelay(duration time.Duration, isFirstPeriod bool) time.Duration {
+	if !isFirstPeriod {
+		return duration
+	}
+	return max(duration-o.StartDelay, min(duration, minFirstSegmentDuration))
+}
+
 // Segmenter is an elementary.Sink. It is not safe for concurrent use, and not usable after an error.
 type Segmenter struct {
 	options Options
@@ -64,7 +72,7 @@ func (s *Segmenter) WriteFrame(frame elementary.Frame) error {
 			return err
 		}
 	}
-	if s.probe.addFrame(frame); s.probe.isComplete(s.options.MaxSegmentBytes / 2) {
+	if s.probe.addFrame(frame); s.probe.isComplete(s.options.MaxSegmentBytes/2, s.options.subtractStartDelay(probeDuration, s.previousEnd == 0)) {
 		return s.startPeriod()
 	}
 	return nil
