@@ -20,3 +20,6 @@ A half-open reconnect waited 2.5 s for its predecessor and then 2 s for a segmen
 The target alone was not enough: with one track, the probe of 1.8 s delayed the first upload to 4.42 s in virtual time.
 
 Health counted each 409 of that wait. Ignoring every 409 of an open request would hide a second encoder, so the client marks the requests that it will repeat.
+
+A half-open SRT connection caused one more 409. At its idle timeout the demultiplexer wrote its buffered frame, so the connection seemed active and uploaded its unfinished segment.
+Only a clean stop writes that frame now. With 25 frames/s and 1 s keyframes, four reconnects of ffmpeg were saved after 3.56 to 3.85 s. With 5 frames/s, two took 4.9 and 5.4 s to reach the playlist, which is not traced.

@@ -144,7 +144,7 @@ func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 				viewer := startViewer(t, c.DirectoryURLs, stream.name, "")
 				requireNoError(t, first.Signal(signal))
 				startFilePublisher(t, "ffmpeg", path, stream.buildURL(baseURLs[1]))
-				stream.waitForSaves(2)
+				stream.waitForSaves(3) // The third follows the idle timeout of the first SRT connection.
 				checkRejections(stream, false)
 				_ = first.Signal(syscall.SIGCONT) // It fails for the killed encoder.
 				checkFailure(t, first, "")

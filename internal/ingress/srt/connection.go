@@ -91,7 +91,8 @@ func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 	}
 	c.listener.shutdowns.latencies.Store(socket.SocketId(), latency)
 	defer c.listener.shutdowns.latencies.Delete(socket.SocketId())
-	if err := readPackets(socket.ReadPacket, media.NewDemuxer(sink)); err != nil || errors.Is(socket.CloseReason(), gosrt.ErrPeerShutdown) {
+	isCleanStop := func() bool { return errors.Is(socket.CloseReason(), gosrt.ErrPeerShutdown) }
+	if err := readPackets(isCleanStop, socket.ReadPacket, media.NewDemuxer(sink)); err != nil || isCleanStop() {
 		return err
 	}
 	return errors.Join(io.ErrUnexpectedEOF, socket.CloseReason())
@@ -99,7 +100,7 @@ func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 
 // readPackets returns nil once readPacket fails. It compares sequence numbers, because the library
 // drops packets, both late ones and those that its queue cannot hold, without telling its reader.
-func readPackets(readPacket func() (packet.Packet, error), demuxer *media.Demuxer) error {
+func readPackets(isCleanStop func() bool, readPacket func() (packet.Packet, error), demuxer *media.Demuxer) error {
 	var expectedNumber *uint32
 	for next, _ := readPacket(); next != nil; next, _ = readPacket() {
 		number := next.Header().PacketSequenceNumber
@@ -115,6 +116,9 @@ func readPackets(readPacket func() (packet.Packet, error), demuxer *media.Demuxe
 			return err
 		}
 		next.Decommission()
+	}
+	if !isCleanStop() {
+		return nil // After an idle timeout, the sink would take the buffered frame for activity of the encoder.
 	}
 	return demuxer.Flush()
 }

@@ -37,7 +37,7 @@ func encodeMPEGTS(t testing.TB, seconds int, options string) []byte {
 // receiveDatagrams omits the datagram at lostIndex. The sequence numbers wrap.
 func receiveDatagrams(input []byte, datagramSize, lostIndex int) (*ingresstest.Recorder, error) {
 	recorder, datagrams, index := ingresstest.NewRecorder(), slices.Collect(slices.Chunk(input, datagramSize)), -1
-	err := readPackets(func() (packet.Packet, error) {
+	err := readPackets(func() bool { return true }, func() (packet.Packet, error) {
 		if index++; index == lostIndex {
 			index++
 		}
