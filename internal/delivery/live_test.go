@@ -172,9 +172,21 @@ func TestReservationFollowsBitrateOfNewBroadcast(t *testing.T) {
 		links := f.joinViewers("a", 2)
 		f.setRouteTarget("b")
 		f.saveSegment(testStream, 60*testBitrateBps)
-		f.expectSegment(links[0], 2, "")
-		f.expectSegment(f.expectStatus(links[1], http.StatusTemporaryRedirect).next, 2, "")
-		time.Sleep(time.Millisecond) // Server b reports the viewer's arrival.
+		var viewers sync.WaitGroup
+		for _, link := range links {
+			link = f.expectSegment(link, 2, "").next
+			viewers.Go(func() {
+				for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); {
+					current := f.sendRequest(http.MethodGet, link)
+					if link = current.next; current.Code >= http.StatusBadRequest {
+						t.Errorf("status = %d, expected 204 or 307", current.Code)
+						return
+					}
+				}
+			})
+		}
+		viewers.Wait()
+		f.expectViewerCounts(1, 1, 0)
 		if actual := f.servers["a"].GetLoad().ViewerBps; actual != 60*testBitrateBps {
 			t.Errorf("reserved rate = %d, expected %d", actual, 60*testBitrateBps)
 		}

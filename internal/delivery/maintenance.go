@@ -32,16 +32,23 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	copyBps := s.options.GetCopyBps()
 	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
+	var demand linkDemand
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
+		requiredBps := watching.computeRequiredBitrate()
 		for visited := range watching.slots {
 			visited.mu.Lock()
 			if table.removeIfExpired(now, visited) {
 				s.metrics.expiredSlots.Inc()
 			} else if visited.lease.IsMoving(now) {
 				moves.movingBps += visited.bitrateBps
-			} else if visited.bitrateBps != reservedBps && visited.isValid() {
-				table.resizeSlot(visited, meanBps, reservedBps)
+			} else if visited.isValid() {
+				if visited.grantedBps < declaredBps {
+					table.raiseSlot(visited, declaredBps, reservedBps, requiredBps)
+				} else if visited.grantedBps = declaredBps; visited.bitrateBps != reservedBps {
+					table.resizeSlot(visited, meanBps, reservedBps)
+				}
+				demand.addSlot(visited, declaredBps, requiredBps)
 			}
 			lost.addSlot(visited)
 			moves.addSlot(now, visited)
@@ -50,7 +57,8 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 		liveBps += int64(len(watching.slots)) * declaredBps
 	}
 	s.options.Scheduler.SetReservedRates(liveBps, repairBps)
-	excessBps := table.budget.GetExcessBps() - moves.movingBps
+	demand.shedExcess(s.options.Self.CapacityBps, copyBps)
+	excessBps := table.budget.GetExcessBps() + demand.unreservedBps - moves.movingBps
 	if load.Draining {
 		excessBps = load.ViewerBps + 1
 	} else if hasAdmissionHold { // Viewers without a slot need the capacity more.

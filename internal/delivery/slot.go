@@ -33,9 +33,13 @@ type slot struct {
 
 	mu         sync.Mutex // Guards the fields below. Lock order: slotTable.mu, mu, and the mu of a pending switch.
 	bitrateBps int64
-	isRemoved  bool
-	lease      admission.Lease
-	region     string
+	// grantedBps is the latest declared bitrate for which the budget has had capacity.
+	grantedBps int64
+	// isShed is true once the link cannot carry the viewer after a rise above grantedBps.
+	isShed    bool
+	isRemoved bool
+	lease     admission.Lease
+	region    string
 	// awaitedNumber is the highest segment for whose grant a playlist request has waited. The viewer's next
 	// segment request uses those grantedBytes.
 	awaitedNumber uint64
@@ -101,6 +105,6 @@ func (s *slot) applyUpdate(update func(*slot)) {
 	update(s)
 }
 
-// isValid is false after the slot's removal, and once a new broadcast has declared more than it reserves.
+// isValid is false after the slot's removal, and once it is shed.
 // The viewer's next request is then admitted again. It requires s.mu.
-func (s *slot) isValid() bool { return !s.isRemoved && s.bitrateBps >= s.audience.getDeclaredBitrate() }
+func (s *slot) isValid() bool { return !s.isRemoved && !s.isShed }

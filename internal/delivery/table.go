@@ -79,6 +79,7 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 		return nil
 	}
 	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
+	inserted.grantedBps = min(joined.getDeclaredBitrate(), inserted.bitrateBps)
 	// After a 204, the token of a switch names the new stream.
 	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
 		inserted.enteredAt = inserted.createdAt
