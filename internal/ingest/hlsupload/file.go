@@ -99,7 +99,11 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 	}
 	var hasMissedPredecessor bool
 	err = r.submitInOrder(ctx, own, func(awaitsPredecessor bool) (err error) {
-		hasMissedPredecessor = !awaitsPredecessor
+		if hasMissedPredecessor = !awaitsPredecessor; f.listing.playlist == "" {
+			if f.listing, err = r.getListing(f.name); err != nil {
+				return err
+			}
+		}
 		if result, err = r.submitFile(ctx, f, awaitsPredecessor); errors.Is(err, errSectionMissing) && time.Since(receivedAt) >= arrivalTimeout {
 			return api.NewInvalidRequest("the initialization section of run %d, such as init.mp4, has not arrived; restart ffmpeg, or add -hls_fmp4_init_resend 1", r.name)
 		}
@@ -149,11 +153,17 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 			gap = measuredGap
 		}
 	}
-	upload.BroadcastID, upload.Run.AwaitsPredecessor = upload.Run.GetBroadcastPrefix(), awaitsPredecessor && !f.isFirst
+	// After a gap in the indexes, only a playlist tells v10.ts of a second variant from a successor of v00.ts.
+	needsPredecessor := f.listing.playlist == "" && r.getRecord().Variant.Playlist != ""
+	upload.BroadcastID, upload.Run.AwaitsPredecessor = upload.Run.GetBroadcastPrefix(), (awaitsPredecessor && !f.isFirst) || (needsPredecessor && f.index != 0)
 	if upload.Duration = cmp.Or(f.listing.duration, f.estimateDuration(upload.Body, gap), lastDuration); upload.Duration != 0 {
 		upload.Duration = min(max(upload.Duration, media.MinSegmentDuration), media.MaxSegmentDuration)
 	}
-	return r.service.options.Ingest.UploadSegment(ctx, upload)
+	result, err := r.service.options.Ingest.UploadSegment(ctx, upload)
+	if !awaitsPredecessor && isPredecessorMissing(err) {
+		err = api.NewInvalidRequest("file %.60q is in no playlist and does not follow the last saved file, so it may belong to a second variant; remove -var_stream_map", f.name)
+	}
+	return result, err
 }
 
 // estimateDuration returns the duration of segmentBody plus gap, or 0 if the media cannot be parsed.

@@ -69,11 +69,16 @@ func (r *run) waitForListing(name string) (listed listing, err error) {
 	if !r.waitUntil(startedAt.Add(reorderTimeout), func() bool { return isListed() || !r.listings.hasSeveralPlaylists }) {
 		return listed, newVariantProblem(name)
 	}
+	return r.getListing(name)
+}
+
+// getListing returns the playlist entry of a file, or zero if none has arrived.
+func (r *run) getListing(name string) (listed listing, err error) {
 	r.readState(func() {
 		if r.listings.refusal != "" {
 			err = r.newRefusal(r.listings.refusal)
-		} else if isListed() {
-			listed = r.listings.entries[r.listings.findEntry(name)]
+		} else if index := r.listings.findEntry(name); index >= 0 {
+			listed = r.listings.entries[index]
 		}
 	})
 	return listed, err

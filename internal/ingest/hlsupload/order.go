@@ -75,7 +75,7 @@ func (e *encoder) submitInOrder(ctx context.Context, own *ticket, submit func(aw
 	for startedAt := time.Now(); ; {
 		e.waitForTurn(ctx, own, startedAt)
 		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout)
-		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Status == http.StatusTooEarly && missedAt.IsZero() {
+		if isPredecessorMissing(err) && missedAt.IsZero() {
 			missedAt = time.Now()
 		}
 		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
@@ -100,6 +100,11 @@ func getRetryDelay(err error) (delay time.Duration, isTransient bool) {
 		return max(retryDelay, problem.RetryAfter), true
 	}
 	return 0, false
+}
+
+func isPredecessorMissing(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Status == http.StatusTooEarly
 }
 
 func hasProblemType(err error, problemType api.ProblemType) bool {
