@@ -40,11 +40,24 @@ type hlsCluster struct {
 	keyVersion atomic.Int64
 	isEtcdDown atomic.Bool
 	etcdDelay  time.Duration
-	log        strings.Builder
+	// blockedUntil delays the uploads of each server.
+	blockedUntil [4]time.Time
+	log          strings.Builder
 
 	mu        sync.Mutex
 	record    metadata.EncoderRecord
 	responses strings.Builder
+}
+
+// blockedIngest is a server that reaches etcd, but no holder before blockedUntil.
+type blockedIngest struct {
+	hlsupload.Ingest
+	blockedUntil *time.Time
+}
+
+func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
+	time.Sleep(time.Until(*b.blockedUntil))
+	return b.Ingest.UploadSegment(ctx, upload)
 }
 
 func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
@@ -55,7 +68,7 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
-				Ingest: c.GetService(index), Metadata: c, MaxSegmentBytes: 1 << 20, UploadBudget: requestbody.NewBudget(16 << 20),
+				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index]}, Metadata: c, MaxSegmentBytes: 1 << 20, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}).RegisterRoutes(c.muxes[index])
 		}
@@ -172,6 +185,17 @@ func runUploads(t *testing.T, expected string, upload func(*hlsCluster)) func(te
 	}
 }
 
+// putUnlistedVariants sends the files of v0.m3u8 and v1.m3u8 to one server each.
+func (c *hlsCluster) putUnlistedVariants() {
+	for position, digits := range []string{"00", "10", "01", "11", "02"} {
+		c.putFile(position%2, "1/v"+digits+".ts", digits)
+	}
+}
+
+func TestVariantsWithoutAnyPlaylistAreNotMixed(t *testing.T) {
+	knownissue.ExpectFailure(t, runUploads(t, "00 01 02", (*hlsCluster).putUnlistedVariants))
+}
+
 func TestFFmpegFileSequences(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		upload                          func(c *hlsCluster)
@@ -230,6 +254,24 @@ func TestFFmpegFileSequences(t *testing.T) {
 			}
 			c.putFile(0, "1/v12.ts", "12")
 		}, "00 01", "second variant"},
+		"second variant without its playlist": {func(c *hlsCluster) {
+			c.putFile(0, "1/v0.m3u8", "#EXTM3U\n#EXTINF:2.0,\nv00.ts\n")
+			c.putUnlistedVariants()
+		}, "00 01 02", "second variant"},
+		"file at a blocked server": {func(c *hlsCluster) {
+			c.putFiles(0, "A a0")
+			c.blockedUntil[1] = time.Now().Add(11 * time.Second)
+			c.putLater(0, 1, "a1")
+			c.putLater(2*time.Second, 2, "a2")
+			c.putLater(4*time.Second, 0, "a3")
+			c.putLater(4*time.Second, 3, "a3.")
+		}, "Aa0 Aa1 Aa2 Aa3 end", ""},
+		"restart while a server is blocked": {func(c *hlsCluster) {
+			c.putFiles(0, "A a0")
+			c.blockedUntil[1] = time.Now().Add(9 * time.Second)
+			c.putLater(0, 1, "a1")
+			c.putLater(time.Second, 2, "B b0")
+		}, "Aa0 Aa1 | Bb0", ""},
 		"encrypted file without a playlist": {func(c *hlsCluster) {
 			ciphertext := make([]byte, 192)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(ciphertext)
@@ -279,6 +321,12 @@ func TestFFmpegFilesAreSavedOnceInOrderWithTheirSections(t *testing.T) {
 }
 
 func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
+	knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+		c.putFiles(0, "A a0")
+		c.blockedUntil[1] = time.Now().Add(14 * time.Second)
+		c.putLater(0, 1, "a1")
+		c.putLater(2*time.Second, 2, "a2")
+	}))
 	for _, blockedTime := range []time.Duration{7 * time.Second, 12 * time.Second} {
 		knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
 			c.putFiles(0, "A a0")

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media/mediatest"
 )
 
@@ -71,6 +70,23 @@ func TestDurationsAtVariableFrameRatesAndWithoutVideo(t *testing.T) {
 			}
 			if actual := strings.Join(durations, " "); actual != testCase.expected {
 				c.t.Errorf("%+v: durations = %s with error %v", testCase, actual, err)
+			}
+		})
+	}
+}
+
+func TestSeparateAudioAndVideoRefuseTheirRun(t *testing.T) {
+	for options, expectedCount := range map[[2]string]int{{"-vn", "-an"}: 1, {"-an", "-vn"}: 1, {"-vn", ""}: 1, {"", "-vn"}: 3} {
+		first, _ := encodeFiles(t, options[0])
+		second, _ := encodeFiles(t, options[1])
+		runWithHLSCluster(t, func(c *hlsCluster) {
+			for index := range first {
+				c.putFile(0, fmt.Sprintf("1/first%d.ts", index), first[index])
+				c.putFile(0, fmt.Sprintf("1/second%d.ts", index), second[index])
+			}
+			uploads, _ := c.GetService(0).ListUploads(c.t.Context(), ingest.HLSTestStream)
+			if len(uploads) != expectedCount || strings.Contains(c.responses.String(), "separate variants") != (expectedCount == 1) {
+				c.t.Errorf("%q: %d files were saved, expected %d:\n%s", options, len(uploads), expectedCount, &c.responses)
 			}
 		})
 	}
@@ -225,9 +241,7 @@ func TestNamedFastRunsAtSeveralServersAreAllSaved(t *testing.T) {
 			}
 		})
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if len(failedSeeds) > 0 {
-			t.Errorf("seeds %v have lost files, expected none", failedSeeds)
-		}
-	})
+	if len(failedSeeds) > 0 {
+		t.Errorf("seeds %v have lost files, expected none", failedSeeds)
+	}
 }

@@ -33,6 +33,12 @@ type EncoderRecord struct {
 	Sections map[string][]byte `json:"sections_by_name,omitempty"`
 	// Refusal, unless empty, is the reason why no further file of the run is saved.
 	Refusal string `json:"refusal,omitempty"`
+	// HasEnded is true once the run's final playlist has been applied.
+	HasEnded bool `json:"has_ended,omitempty"`
+	// BlockedIndexes has the run's files that a server has received, but cannot submit to the owner.
+	BlockedIndexes []uint64 `json:"blocked_indexes,omitempty"`
+	// WaitingRuns has the names of the later runs that wait for the end of this one, ascending.
+	WaitingRuns []uint64 `json:"waiting_runs,omitempty"`
 }
 
 // EncoderVariant names the files of one variant.
@@ -42,6 +48,9 @@ type EncoderVariant struct {
 	// Playlist is empty if the first file had no playlist.
 	Playlist string `json:"playlist,omitempty"`
 	Section  string `json:"section,omitempty"`
+	// HasAudio and HasVideo are both false if the tracks are unknown.
+	HasAudio bool `json:"has_audio,omitempty"`
+	HasVideo bool `json:"has_video,omitempty"`
 }
 
 // GetSection returns the initialization section with fileName, or nil.

@@ -40,6 +40,9 @@ type encoder struct {
 type run struct {
 	*encoder
 	name uint64
+	// mayStart is closed once the run need not wait for earlier ones. startOnce begins that wait.
+	mayStart  chan struct{}
+	startOnce sync.Once
 
 	// record is the run's latest known record. It outlasts the stored one.
 	record   metadata.EncoderRecord
@@ -64,7 +67,7 @@ func (e *encoder) openRun(name uint64) *run {
 		if len(e.runs) >= maxRunCount {
 			delete(e.runs, slices.Min(slices.Collect(maps.Keys(e.runs))))
 		}
-		e.runs[name] = &run{encoder: e, name: name, record: metadata.EncoderRecord{KeyDigest: e.keyDigest[:], RunName: name}}
+		e.runs[name] = &run{encoder: e, name: name, mayStart: make(chan struct{}), record: metadata.EncoderRecord{KeyDigest: e.keyDigest[:], RunName: name}}
 	}
 	return e.runs[name]
 }

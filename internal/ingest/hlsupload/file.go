@@ -94,9 +94,12 @@ func (r *run) getRunID(filePattern string) metadata.RunID {
 // saveFile saves f in the turn of own.
 func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest.Result, err error) {
 	receivedAt := time.Now()
-	if f.listing, err = r.waitForListing(f.name); err != nil {
+	r.waitForEarlierRuns(ctx)
+	startedAt := time.Now()
+	if f.listing, err = r.waitForListing(f.name, receivedAt); err != nil {
 		return result, err
 	}
+	var blockedTimer *time.Timer // Runs while the attempts hang or fail transiently.
 	var hasMissedPredecessor bool
 	err = r.submitInOrder(ctx, own, func(awaitsPredecessor bool) (err error) {
 		if hasMissedPredecessor = !awaitsPredecessor; f.listing.playlist == "" {
@@ -104,11 +107,22 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 				return err
 			}
 		}
-		if result, err = r.submitFile(ctx, f, awaitsPredecessor); errors.Is(err, errSectionMissing) && time.Since(receivedAt) >= arrivalTimeout {
+		if blockedTimer == nil {
+			blockedTimer = time.AfterFunc(blockedDelay, func() { r.addBlockedIndex(ctx, f.index) })
+		}
+		result, err = r.submitFile(ctx, f, awaitsPredecessor)
+		if _, isTransient := getRetryDelay(err); !isTransient || isPredecessorMissing(err) || errors.Is(err, errSectionMissing) {
+			blockedTimer.Stop()
+			blockedTimer = nil
+		}
+		if errors.Is(err, errSectionMissing) && time.Since(startedAt) >= arrivalTimeout {
 			return api.NewInvalidRequest("the initialization section of run %d, such as init.mp4, has not arrived; restart ffmpeg, or add -hls_fmp4_init_resend 1", r.name)
 		}
 		return err
 	})
+	if err == nil {
+		go r.removeBlockedIndexes(ctx, f.index)
+	}
 	switch {
 	case hasProblemType(err, api.ProblemContentConflict):
 		return result, r.refuseRun(ctx, describeReuse(f.name))

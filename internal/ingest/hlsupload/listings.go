@@ -60,8 +60,7 @@ func (l *listings) addPlaylist(parsed playlist) {
 
 // waitForListing returns the playlist entry of a file, or zero if that is late. Only the entry tells how long the file's last frame lasts,
 // and which variant a name such as stream_10.ts has. So a run with several playlists saves no file without one.
-func (r *run) waitForListing(name string) (listed listing, err error) {
-	startedAt := time.Now()
+func (r *run) waitForListing(name string, startedAt time.Time) (listed listing, err error) {
 	isListed := func() bool { return r.listings.findEntry(name) >= 0 }
 	if !r.waitUntil(startedAt.Add(listingTimeout), func() bool { return isListed() || time.Since(r.listings.timedOutAt) < listingRetryInterval }) {
 		r.updateState(func() { r.listings.timedOutAt = time.Now() })

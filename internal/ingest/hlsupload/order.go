@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -69,12 +70,14 @@ func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.T
 }
 
 // submitInOrder repeats submit, in the turn of own, until its result is final or ctx ends. awaitsPredecessor is true until
-// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time.
-func (e *encoder) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
+// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time. A blocked predecessor adds arrivalTimeout.
+func (r *run) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
 	var missedAt time.Time
+	isBlocked := sync.OnceValue(func() bool { return r.hasBlockedPredecessor(ctx, own) })
 	for startedAt := time.Now(); ; {
-		e.waitForTurn(ctx, own, startedAt)
-		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout)
+		r.waitForTurn(ctx, own, startedAt)
+		elapsed := time.Since(missedAt)
+		err := submit(missedAt.IsZero() || elapsed < reorderTimeout || (elapsed < reorderTimeout+arrivalTimeout && isBlocked()))
 		if isPredecessorMissing(err) && missedAt.IsZero() {
 			missedAt = time.Now()
 		}

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 const (
@@ -97,6 +98,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		return err
 	}
 	defer r.removeTicket(own)
+	r.waitForEarlierRuns(ctx)
 	var end ownership.RunFile
 	err := r.submitInOrder(ctx, own, func(awaitsPredecessor bool) error {
 		if r.getRecord().Variant.FilePattern == "" {
@@ -111,6 +113,9 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		end = ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}
 		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, end, last.index)
 	})
+	if err == nil {
+		r.updateHints(ctx, func(record *metadata.EncoderRecord) { record.HasEnded = true })
+	}
 	if err == nil && !end.AwaitsPredecessor {
 		r.losses.reportLoss(ctx, end.RunID, last.index+1, last.position+1)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -55,24 +56,31 @@ func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRec
 		} else if r.isSubjectOf(stored) {
 			r.adoptRecord(stored)
 			next = stored
+		} else if bytes.Equal(stored.KeyDigest, r.keyDigest[:]) {
+			next.WaitingRuns = slices.DeleteFunc(slices.Clone(stored.WaitingRuns), func(name uint64) bool { return name <= r.name })
 		}
 		next.Revision, next.Sections = stored.Revision, maps.Clone(next.Sections)
 		if err := change(&next); err != nil || (reflect.DeepEqual(next, stored) && !stored.NeedsRenewal()) {
 			return err
 		}
-		// A revoked key must not displace the record of its successor.
-		if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
-			return err
-		}
-		if err := r.recordWrites.WaitN(ctx, max(countSectionBytes(next), minRecordBytes)); err != nil {
-			return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
-		}
-		current, err := r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+		current, err := r.swapRecord(ctx, next)
 		if err != nil {
 			return err
 		}
 		r.adoptRecord(current)
 	}
+}
+
+// swapRecord returns the stored record, which is next unless another write has preceded it.
+func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (metadata.EncoderRecord, error) {
+	// A revoked key must not displace the record of its successor.
+	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
+		return metadata.EncoderRecord{}, err
+	}
+	if err := r.recordWrites.WaitN(ctx, max(countSectionBytes(next), minRecordBytes)); err != nil {
+		return metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
+	}
+	return r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
 }
 
 // refuseRun stores a cause for which all later files of the run are refused, and returns that refusal.

@@ -332,6 +332,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
 		defer cancel()
 		r.updateState(func() { own.rank = 0 })
+		r.waitForEarlierRuns(ctx)
 		r.waitForTurn(ctx, own, time.Now()) // The files of the previous run still need their record.
 		r.removeTicket(own)
 		if err = r.storeSection(ctx, name, bytes.Clone(section)); err == nil {

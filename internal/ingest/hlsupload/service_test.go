@@ -187,8 +187,8 @@ func TestRunningEncoderRenewsItsRecord(t *testing.T) {
 			server.putFile(fmt.Sprintf("index%d.ts", index), "a")
 			time.Sleep(time.Hour)
 		}
-		if cluster.record.Revision != 3 {
-			t.Errorf("the record was written %d times in 30 hours, expected 3", cluster.record.Revision)
+		if cluster.record.Revision != 4 { // Two writes start the run.
+			t.Errorf("the record was written %d times in 30 hours, expected 4", cluster.record.Revision)
 		}
 	})
 }

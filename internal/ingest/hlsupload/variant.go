@@ -60,6 +60,8 @@ func addSection(record *metadata.EncoderRecord, fileName string, section []byte)
 	case bytes.Equal(known, section):
 	case known != nil:
 		record.Refusal = describeReuse(fileName)
+	case lacksTrackOf(record.Variant, section):
+		record.Refusal = separateTracksCause
 	case record.Variant.FilePattern != "" || len(record.Sections) >= maxSectionCount || countSectionBytes(*record)+len(section) > maxSectionBytes:
 		return newVariantProblem(fileName)
 	case record.Sections == nil:
@@ -97,6 +99,9 @@ func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error
 	case record.Refusal != "":
 		return nil, r.newRefusal(record.Refusal)
 	case f.pattern != variant.FilePattern, f.listing.playlist != "" && variant.Playlist != "" && f.listing.playlist != variant.Playlist:
+		if lacksTrackOf(variant, f.upload.Body) {
+			return nil, r.refuseRun(ctx, separateTracksCause)
+		}
 		return nil, newVariantProblem(f.name)
 	case f.index < record.MinIndex:
 		return nil, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d of run %d is late, expected at least file %d", f.index, r.name, record.MinIndex)
@@ -120,6 +125,12 @@ func selectVariant(record *metadata.EncoderRecord, f *file) error {
 		variant.Section = cmp.Or(slices.AppendSeq([]string{f.listing.section}, maps.Keys(record.Sections))...)
 		if sections = map[string][]byte{variant.Section: record.GetSection(variant.Section)}; sections[variant.Section] == nil {
 			return errSectionMissing
+		}
+	}
+	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(sections[variant.Section], f.upload.Body))
+	for _, section := range record.Sections {
+		if lacksTrackOf(variant, section) {
+			record.Refusal = separateTracksCause
 		}
 	}
 	record.Variant, record.Sections = variant, sections
