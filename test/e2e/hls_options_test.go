@@ -44,7 +44,7 @@ func TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause(t *testing.T) {
 		"resend":         {options: "FMP4 -hls_fmp4_init_resend 1"},
 		"variants":       {options: twoVariants, playlist: "1/v%v.m3u8", expectedCause: "second variant"},
 		"mp4-variants":   {options: twoVariants + "-hls_segment_type fmp4", playlist: "1/v%v.m3u8", expectedCause: "second variant"},
-		"separate-audio": {options: "FMP4 -var_stream_map a:0,agroup:a,name:audio~v:0,agroup:a,name:video", playlist: "1/%v.m3u8", savesPart: true, expectedCause: "second variant"},
+		"separate-audio": {options: "FMP4 -var_stream_map a:0,agroup:a,name:audio~v:0,agroup:a,name:video", playlist: "1/%v.m3u8", savesNothing: true, expectedCause: "separate variants"},
 		"directories":    {options: twoVariants, playlist: "1/%v/index.m3u8", expectedCause: "one variant", savesNothing: true},
 		"subtitles":      {options: "-map 0 -map 1", expectedCause: "subtitles"},
 		"key-info":       {options: "-hls_key_info_file " + keyInfoPath, expectedCause: "encrypted", savesNothing: true},

@@ -104,8 +104,11 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		if r.getRecord().Variant.FilePattern == "" {
 			r.refreshRecord(ctx)
 		}
-		pattern := last.pattern
-		if variant := r.getRecord().Variant; variant.Playlist != "" && variant.Playlist != last.playlist {
+		pattern, record := last.pattern, r.getRecord()
+		if variant := record.Variant; variant.Playlist != "" && variant.Playlist != last.playlist {
+			if record.Refusal != "" {
+				return r.newRefusal(record.Refusal)
+			}
 			return newVariantProblem(last.playlist)
 		} else if variant.Playlist != "" || (variant.FilePattern != "" && strings.HasSuffix(pattern, variant.FilePattern)) { // -hls_base_url prefixes the listed names.
 			pattern = variant.FilePattern
