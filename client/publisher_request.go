@@ -197,6 +197,9 @@ func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
 			backoff = mean*3/4 + rand.N(mean/2)
 		}
 	}
+	if len(r.body) == 0 { // A heartbeat must reach a new owner within 3 s.
+		backoff = min(backoff, maxUploadHedgeDelay)
+	}
 	r.lastErr, r.backoffEnd = err, time.Now().Add(backoff)
 	r.nodes[nodeIndex].retryAt = time.Now().Add(max(getRetryAfter(err), nodeRetryDelay))
 	r.onRetry(err)

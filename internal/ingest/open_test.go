@@ -214,3 +214,22 @@ func TestOpenedBroadcastSavesItsFirstSegmentDuringAMetadataOutage(t *testing.T) 
 		})
 	})
 }
+
+func TestReconnectionDuringAFailoverIsAcceptedSoonAfterTheTakeover(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		first := c.servers[0].connectEncoder(t)
+		first.expectPublished(t, 100, 0, 1)
+		first.isSilent.Store(true)
+		bystander := c.getBystander()
+		owner, _ := c.getHolders()
+		formerOwner := c.metadata.getRecord(testStream).Owner.ID
+		for owner.stop(); c.metadata.getRecord(testStream).Owner.ID == formerOwner; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		openedAt := time.Now()
+		if _, err := bystander.openPublisher(t, testKey); err != nil || time.Since(openedAt) > 3*time.Second {
+			t.Errorf("OpenBroadcast = %v after %v, expected success within 3 s", err, time.Since(openedAt))
+		}
+	})
+}

@@ -121,7 +121,9 @@ func (s *stream) restartIdleTimers(previous metadata.StreamRecord, previousRole 
 	if previousRole == roleNone || !isSameBroadcast {
 		s.idleSince = now
 	} else if previousRole == roleBackup && s.role == roleOwner {
-		s.idleSince = now.Add(publisherFailoverTime)
+		if s.idleSince = now.Add(publisherFailoverTime); record.HasHeartbeats {
+			s.idleSince = now.Add(heartbeatFailoverTime)
+		}
 	}
 	if previousRole != roleOwner && record.IdleTime > s.getBusyTime() { // Another broadcast could replace it before the change.
 		s.idleSince = now.Add(-record.IdleTime)

@@ -81,6 +81,8 @@ const (
 	broadcastTimeout = 90 * time.Second
 	// publisherFailoverTime is how long an upload may wait for a failed owner before its publisher tries another server.
 	publisherFailoverTime = 6 * time.Second
+	// heartbeatFailoverTime is the same for a heartbeat, which has no body.
+	heartbeatFailoverTime = time.Second
 	// resumeGrace is the least time that a broadcaster gets to resume after a change of holders without an IdleTime.
 	resumeGrace = 30 * time.Second
 
