@@ -62,6 +62,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
+- [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
 - [open-broadcast](open-broadcast.md): Opening a broadcast, and a bitrate that rises
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
 - [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets

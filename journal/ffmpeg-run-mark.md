@@ -44,3 +44,18 @@ Both use real owners in virtual time. They replace the tests of the heuristics, 
 `TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause` runs 21 sets of muxer options. The reproductions of F205, F301 and F302 got run names in their URLs, and are otherwise unchanged.
 
 The receiving side has 2,394 fewer lines and 2,616 fewer lines of tests. The owner has about 170 more.
+
+## Later changes
+
+The mark alone regressed against 61c0118: fast runs over three servers lost files in 13 of 30 seeds, and a blocked file had 2 s. A wait of 10 s for every gap would stall a stream at each lost file,
+and a queue at the owner does not exist before the first broadcast. So `encoders/` lists waiting runs and blocked files again, but only as hints that delay requests. Now 0 of 30 seeds fail.
+A run costs one more read and two more writes, and waits about 2 s after a killed predecessor. A file that waits before a server, or at one without etcd, still has 2 s.
+
+If the first file had a playlist, an unlisted file is saved only directly after its predecessor, so `v10.ts` cannot follow `v00.ts`. After a lost file, such a run needs one file with its playlist.
+The variant records its kinds of tracks, and another variant with a missing kind refuses the run. Together these add about 250 lines.
+
+## Limits
+
+- A request has only a URL and a body. If two processes use one run name and no name has two known contents, one process with repeated and lost requests can send the same sequence, and that must be saved.
+- The first MPEG-TS file and playlist of an audio variant equal those of a run without video. The other variant's first file follows at its next keyframe, which has no bound, so no finite wait separates them.
+  With fMP4 both sections precede the files, and nothing is saved.

@@ -20,3 +20,9 @@ Two first attempts failed on real processes:
 
 - The rate limit used only the stored bitrate, so a rise from 1.1 to 5 Mbit/s during an etcd outage disconnected the broadcaster. It now uses the pending one. Slots follow once etcd returns.
 - The open request made the stream live at once, and joins got 503 `stale-replica` until the first segment. Viewers now see it as offline until then, which costs one more epoch.
+
+## Later changes
+
+The 8 s after a takeover were 6 s for an upload to find the new owner, plus 2 s. A heartbeat tries another server after 1 s, and its backoff is now at most 1 s, so an opened broadcast gets 3 s.
+In virtual time the wait fell from 7.99 s to at most 3 s. The cost: a competitor replaces an active encoder whose heartbeats miss the new owner for 3 s.
+Slots are [no longer admitted again](rise-in-bitrate.md) at a rise.
