@@ -3,20 +3,27 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-mapfile -t packages < <(go list ./... | grep -v /test/e2e)
-go test -race "${packages[@]}"
+# run_in_shards PACKAGE divides the package's tests among processes that have at least 6 cores each.
+run_in_shards() {
+  local shard_count=$(($(nproc) / 6))
+  shard_count=$((shard_count < 1 ? 1 : shard_count))
+  go test -race -list '^(Test|Fuzz)' "$1" | grep -E '^(Test|Fuzz)' |
+    awk -v count="$shard_count" '{ names[NR % count] = names[NR % count] "|" $0 }
+      END { for (shard in names) print "^(" substr(names[shard], 2) ")$" }' |
+    xargs -P "$shard_count" -n 1 go test -race -count 1 -timeout 60m "$1" -run
+}
+
+# The tests of ingest take twice as long as those of any other package, and t.Parallel slows them down.
+mapfile -t packages < <(go list ./... | grep -vE '/(test/e2e|internal/ingest)$')
+run_in_shards ./internal/ingest &
+go test -race -timeout 30m "${packages[@]}"
+wait $!
 
 # The fault schedules are single-threaded, so they run many more times without the race detector.
 go test ./internal/ingest/ownership -timeout 30m -schedules 3000 -mutations
 
-# The end-to-end tests depend on real failure detection times. They run last, in shards that have
-# at least 6 cores each.
-shard_count=$(($(nproc) / 6))
-shard_count=$((shard_count < 1 ? 1 : shard_count))
-go test -race -list '^Test' ./test/e2e | grep '^Test' |
-  awk -v count="$shard_count" '{ names[NR % count] = names[NR % count] "|" $0 }
-    END { for (shard in names) print "^(" substr(names[shard], 2) ")$" }' |
-  xargs -P "$shard_count" -n 1 go test -race -count 1 -timeout 40m ./test/e2e -run
+# The end-to-end tests depend on real failure detection times, so nothing runs beside them.
+run_in_shards ./test/e2e
 
 # The independent check, with a kill and a pause of an owner. This load needs half a core.
 run_directory=$(mktemp -d)
