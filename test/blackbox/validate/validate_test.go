@@ -80,6 +80,7 @@ func listPlantedViolations() []plantedViolation {
 		{"hls/dropped", func(f *fixture) { f.playlists[3].Status = 503 }},
 		{"hls/listed-segment-missing", func(f *fixture) { f.addExchange(history.KindHLSSegment, "player", 404, 3, 7) }},
 		{"hls/wrong-sequence", func(f *fixture) { f.playlists[20].Playlist.MediaSequence = 2 }},
+		{"hls/wrong-sequence", func(f *fixture) { f.playlists[20].Playlist.Entries[2].Number += minNumberFloor }},
 		{"hls/missing-discontinuity", (*fixture).loseUpload},
 		{"hls/stale-playlist", func(f *fixture) { moveExchange(f.playlists[1], 10.05) }},
 		{"hls/false-end", func(f *fixture) { f.playlists[3].Playlist.Ended = true }},
