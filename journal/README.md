@@ -62,7 +62,6 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
-- [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
 - [open-broadcast](open-broadcast.md): Opening a broadcast, and a bitrate that rises
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
 - [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets
@@ -88,11 +87,13 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
 - [repair-rate-and-limits](repair-rate-and-limits.md): A repair starts at its rate; what no repair or scrub can do
 - [replica-sources](replica-sources.md): When a replica changes its source
+- [reproductions-after-the-rules](reproductions-after-the-rules.md): The reproductions after the redesign
 - [restart-numbering](restart-numbering.md): Numbering after both holders restart
 - [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
 - [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
 - [retry-budget](retry-budget.md): The viewer's retry budget
 - [review-of-limits-and-replaced-tests](review-of-limits-and-replaced-tests.md): Review of the limits and the replaced tests
+- [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [scale-runs](scale-runs.md): Climbing to full scale
