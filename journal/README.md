@@ -44,6 +44,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-broadcaster-test](independent-broadcaster-test.md): An independent test of the promises to broadcasters
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
+- [independent-recovery-test](independent-recovery-test.md): An independent test of the restore, the key table and the leases
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
 - [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
 - [ingress-container](ingress-container.md): The container of the ingress's segments

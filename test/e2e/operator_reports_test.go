@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,7 +107,11 @@ func TestBurstOfJoinsOnStaleReports(t *testing.T) {
 	}
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if count := len(listServedViewers(viewers)); count < burstSize {
-			return fmt.Errorf("%d of %d viewers are served", count, burstSize)
+			var retries []error
+			if index := slices.IndexFunc(viewers, func(viewer *testViewer) bool { return len(viewer.listEvents()) == 0 }); index >= 0 {
+				retries = viewers[index].Retries.listEvents()
+			}
+			return fmt.Errorf("%d of %d viewers are served; another has had the retries %q", count, burstSize, retries)
 		}
 		return nil
 	})

@@ -16,6 +16,7 @@ func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
 		Stream: record.Stream, Retired: true, Epoch: record.Epoch + 1, EndedBroadcasts: record.EndedBroadcasts,
 		Ceiling: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,
 		TakedownEpoch: record.Epoch + 1, TakenDownThrough: lastNumber,
+		Playlist: metadata.PlaylistState{SequenceOffset: record.Playlist.SequenceOffset, SequenceCeiling: record.Playlist.SequenceCeiling},
 	}
 }
 
