@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {

@@ -14,13 +14,13 @@ run_in_shards() {
 }
 
 # The tests of ingest take twice as long as those of any other package, and t.Parallel slows them down.
-mapfile -t packages < <(go list ./... | grep -vE '/(test/e2e|internal/ingest)$')
-run_in_shards ./internal/ingest &
+mapfile -t packages < <(go list ./... | grep -vE '/(test/e2e|internal/streamlog)$')
+run_in_shards ./internal/streamlog &
 go test -race -timeout 30m "${packages[@]}"
 wait $!
 
 # The fault schedules are single-threaded, so they run many more times without the race detector.
-go test ./internal/ingest/ownership -timeout 30m -schedules 3000 -mutations
+go test ./internal/streamlog/ownership -timeout 30m -schedules 3000 -mutations
 
 # The end-to-end tests depend on real failure detection times, so nothing runs beside them.
 run_in_shards ./test/e2e

@@ -10,10 +10,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/initialwindow"
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/node"
+	"bitlark.example/bitlark/internal/transport/clientaddress"
 )
 
 func checkNodeFiles(settings config.Node, prefixesByRegion map[string][]string) error {
@@ -25,7 +25,7 @@ func checkServer(parsed *kong.Context, settings config.Server) error {
 	if err := printSettings(parsed, checkNodeFiles(settings.Node, nil)); err != nil {
 		return err
 	}
-	if err := initialwindow.CheckPackets(initialwindow.ReadPackets()); err != nil {
+	if err := host.CheckInitialWindow(host.ReadInitialWindow()); err != nil {
 		fmt.Println("# warning:", err)
 	}
 	return nil

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/publish/demo"
 )
 
 const demoStream = "demo"

@@ -1,6 +1,6 @@
 package main
 
-import "bitlark.example/bitlark/internal/credentials"
+import "bitlark.example/bitlark/internal/transport/credentials"
 
 // URLFlag selects a cluster.
 type URLFlag struct {

@@ -9,10 +9,10 @@ import (
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/ingest/segmentlog"
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
-	"bitlark.example/bitlark/internal/priority"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 )
 
 // processFlags are the flags of every node role that are not node settings.
@@ -71,7 +71,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 	}
 	defer allocateBallast(directoryBallastBytes)()
 	environment := c.Process.newEnvironment(terminated)
-	priority.YieldToServers(environment.Logger)
+	host.YieldToServers(environment.Logger)
 	return runNode(ctx, new(node.DirectoryProcess).RunDirectory, c.Settings, environment)
 }
 

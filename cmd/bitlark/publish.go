@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/broadcast"
-	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/publish/broadcast"
+	"bitlark.example/bitlark/internal/publish/demo"
 )
 
 // PublishCommand publishes MPEG-TS from standard input, or a test pattern.

@@ -19,9 +19,9 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/devcluster"
-	"bitlark.example/bitlark/internal/golden"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/node"
+	"bitlark.example/bitlark/internal/testkit/golden"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // referenceRow is one row of a generated table, without its roles.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/signature"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/signature"
 )
 
 // SignCommand signs a playback URL.

@@ -8,12 +8,12 @@ import (
 	"net/http"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/signature"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/signature"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 const (

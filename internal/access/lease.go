@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bitlark.example/bitlark/internal/suspension"
+	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )

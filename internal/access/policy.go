@@ -2,7 +2,7 @@ package access
 
 import (
 	"bitlark.example/bitlark/internal/access/accesspb"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // Policy restricts the playback of one stream. The zero value restricts nothing.

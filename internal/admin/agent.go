@@ -16,10 +16,10 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/ingest/health"
-	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/initialwindow"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // Protocol is the peer protocol of the internal routes. They carry JSON over HTTP.
@@ -92,7 +92,7 @@ func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) er
 			switch family.GetName() {
 			case "bitlark_node_initial_window_packets":
 				status.InitialWindow = int(gauge)
-				if err := initialwindow.CheckPackets(status.InitialWindow); err != nil {
+				if err := host.CheckInitialWindow(status.InitialWindow); err != nil {
 					status.Warnings = append(status.Warnings, err.Error())
 				}
 			case "bitlark_delivery_audience":

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // maxCallAge is below the time after which a client gives up a call, which may take commandTimeout. A proxy may

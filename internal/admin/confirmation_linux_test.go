@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 const (

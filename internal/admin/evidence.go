@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // evidence is what a directory node has learned about the servers of record since a revocation. Silence and

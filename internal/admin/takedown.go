@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 func (s *Service) takeDownStream(ctx context.Context, writer http.ResponseWriter, _ *http.Request, stream string) error {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode"
 
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const minSecretLength = 16

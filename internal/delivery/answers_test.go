@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // loseBodyWithoutCredit returns the Link of a viewer that has lost segment 2, and has no credit for a repeat.

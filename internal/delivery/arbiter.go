@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // A viewer can keep any number of old tokens valid, and each names another server. So every slot is registered, for

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // formatResumeURL returns a resume at server with a valid token of viewerID that names issuer.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/delivery/replica"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 

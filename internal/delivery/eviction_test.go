@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // keepWatching follows each link until the test ends, and returns the number of refusals so far.

@@ -17,18 +17,18 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/suspension"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // A test server has room for 88 new and 9 displaced viewers at testBitrateBps.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // forward leads a viewer's old tokens to the server that has its slot, and not to a second slot.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 func TestDrainMovesAViewerThatAsksRarely(t *testing.T) {

@@ -11,13 +11,13 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/selection"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // poll is a Session of api.RouteLive, in which the server chooses the segment.

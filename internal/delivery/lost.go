@@ -6,10 +6,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // minNoticeCount is the least number of servers that learn of a lost body. The smaller a region is,

@@ -12,10 +12,10 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // requestAsPlayer starts at server a, as ffmpeg and VLC do, and returns the servers of its redirects and its next token.

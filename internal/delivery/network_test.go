@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/httpserver"
-	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 const packetSize = 1500

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // sharedLink models the link of server a as a queue, and records what the viewers of each stream get.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 

@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // releasedSlot is what remains of a slot whose viewer has left or changed servers. Without it, a client that

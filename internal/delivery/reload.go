@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/httpserver"
+	"bitlark.example/bitlark/internal/access/token"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // MaxReloadLead is the most that an awaited media sequence number may exceed the newest one (draft-pantos-hls-rfc8216bis, 6.2.5.2).

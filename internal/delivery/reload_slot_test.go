@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 func TestPlayerKeepsItsSlotWhileItIsMadeToWait(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 func (f *fixture) joinPlayer(t *testing.T, stream string) (session *Session, newestNumber uint64) {

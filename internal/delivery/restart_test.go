@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // Saves and proofs continue, but no processor is idle for deliveries until 7 s after the save.

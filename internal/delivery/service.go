@@ -14,16 +14,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 // Router finds another server for a viewer.

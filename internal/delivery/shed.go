@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/admission"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )

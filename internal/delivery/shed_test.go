@@ -14,11 +14,11 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // wakeUpsPerTurn is the batch of the egress scheduler.

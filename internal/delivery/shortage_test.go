@@ -13,9 +13,9 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/idle"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // statusRecorder also records interim responses.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 func TestFullServerAdmitsOnlyDisplacedViewers(t *testing.T) {

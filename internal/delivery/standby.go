@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // FarStandbyCount standbys in other regions let a viewer resume in time after two regions have failed.

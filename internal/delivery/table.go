@@ -8,8 +8,8 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
-	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
 )
 
 // slotTable is the admission state of a server. Its methods do not block.

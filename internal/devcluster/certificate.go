@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const certificateLifetime = 365 * 24 * time.Hour

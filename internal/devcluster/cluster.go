@@ -18,10 +18,10 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/host/ports"
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/node"
-	"bitlark.example/bitlark/internal/ports"
-	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/ports"
+	"bitlark.example/bitlark/internal/host/ports"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/ports"
+	"bitlark.example/bitlark/internal/host/ports"
 )
 
 // Options describes a development cluster.

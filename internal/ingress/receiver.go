@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bitlark.example/bitlark/internal/broadcast"
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/segmenter"
+	"bitlark.example/bitlark/internal/publish/broadcast"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/publish/demo"
 )
 
 // Limits of the allocation for each byte of input. The cutter also builds its output, and parses

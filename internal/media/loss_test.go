@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestCutterMarksLostPackets(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
-	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/mediatest"
+	"bitlark.example/bitlark/internal/publish/demo"
 )
 
 func encodeMPEGTS(t testing.TB, seconds int, options ...string) []byte {

@@ -16,7 +16,7 @@ import (
 
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/suspension"
+	"bitlark.example/bitlark/internal/host/suspension"
 )
 
 // Key layout. Each value is a versioned JSON envelope; see encodeValue.

@@ -19,7 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // divergeMember gives one member a write that the others lack. Raft leaves the same state when it appends the

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 var liveRecord = metadata.StreamRecord{Stream: "s", Epoch: 2, Live: true, BroadcastID: "lost"}

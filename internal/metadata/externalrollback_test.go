@@ -3,8 +3,8 @@ package metadata_test
 import (
 	"testing"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestEmptyNodesDoNotTrustARolledBackExternalEtcd(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 const usedCeiling = 1000

@@ -15,7 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // keyRequestCountingKV counts the requests for the keys and takedowns of single streams, and their lists.

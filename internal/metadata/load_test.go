@@ -13,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func TestSwapsOfDifferentNodesShareRevisionsAndHaveOneWinner(t *testing.T) {

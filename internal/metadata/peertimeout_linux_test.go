@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // Without the timeout, a member's stream waits for TCP's backoff after a partition has healed.

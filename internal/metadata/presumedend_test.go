@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // buildOutdatedRecord returns what a holder of liveRecord writes back after an hour without a confirmation.

@@ -9,8 +9,8 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // replacementCase describes a new process with the ID of the server "a", which does not answer.

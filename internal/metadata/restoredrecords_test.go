@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 func getRecord(t *testing.T, client *metadata.Client, stream string) metadata.StreamRecord {

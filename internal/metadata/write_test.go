@@ -17,10 +17,10 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 type streamCommand func(ctx context.Context, client *metadata.Client, stream string) error

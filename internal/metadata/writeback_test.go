@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // writeCountingKV counts the puts of each transaction, whether or not their conditions hold.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"bitlark.example/bitlark/internal/access"
-	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // policyStore is the access.PolicyStore of a server.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 const (

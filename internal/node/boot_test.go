@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 func TestRefusedConnectionDoesNotProveThatAServerHasStopped(t *testing.T) {

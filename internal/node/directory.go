@@ -9,10 +9,10 @@ import (
 	"bitlark.example/bitlark/internal/admin"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/delivery/playback"
-	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/placement/directory"
-	"bitlark.example/bitlark/internal/web"
+	"bitlark.example/bitlark/internal/playback/hls"
+	"bitlark.example/bitlark/internal/playback/web"
+	"bitlark.example/bitlark/internal/streamlog"
 )
 
 // DirectoryProcess is what a directory node keeps when a restore of etcd makes it start again. The zero value is a new process.
@@ -41,7 +41,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	defer adminTransport.CloseIdleConnections()
 	revoker := admin.Revoker{Client: m.metadata, Transport: adminTransport}
 	var service *directory.Service
-	fetchReporter := ingest.NewFetchReporter(m.network, func(_ context.Context, stream string) []string {
+	fetchReporter := streamlog.NewFetchReporter(m.network, func(_ context.Context, stream string) []string {
 		if location := service.GetLocation(stream); location.Owner != "" {
 			return []string{string(location.Owner), string(location.Backup)}
 		}
@@ -55,7 +55,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	})
 	guard := &access.Guard{Self: m.self.ID, Policies: m.privacy, Signer: m.signer}
 	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
-	playback.RegisterSteering(mux, m.metadata, m.signer)
+	hls.RegisterSteering(mux, m.metadata, m.signer)
 	service.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, m.self, m.metadata)
 	web.RegisterDashboard(mux)

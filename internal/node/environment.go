@@ -12,7 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // Environment holds the dependencies that the lab replaces. The zero value is the production one.

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/transport/clientaddress"
 )
 
 // LoadedFiles has the contents of the files that a node's settings name. A node that starts again within its

@@ -10,8 +10,8 @@ import (
 	"reflect"
 	"sync"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/jsonfile"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // heldStreamChanges is a record of heldStreamsFileName. A nil value deletes its stream.

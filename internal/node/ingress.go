@@ -14,11 +14,11 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/ingress"
 	"bitlark.example/bitlark/internal/ingress/rtmp"
 	"bitlark.example/bitlark/internal/ingress/srt"
+	"bitlark.example/bitlark/internal/transport/credentials"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // ingressNode is the state of RunIngress.

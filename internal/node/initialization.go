@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // HasJoinedCluster reports whether the server of dataDirectory has ever registered in etcd.

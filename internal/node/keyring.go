@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // keyring holds the contents of a node's secret and certificate files.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 func TestInternalCertificateThatPeersRejectIsUnusable(t *testing.T) {

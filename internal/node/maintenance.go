@@ -5,7 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 // OpenMaintenance reaches etcd with the credentials of a node. The caller must close the result.

@@ -10,17 +10,17 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/privacy"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/httpserver"
-	"bitlark.example/bitlark/internal/idle"
+	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/saturation"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/privacy"
-	"bitlark.example/bitlark/internal/saturation"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 // member is what a server and a directory node have in common.

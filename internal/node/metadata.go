@@ -16,10 +16,10 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/credentials"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // RunMetadata runs an embedded etcd member until ctx ends. etcd opens its own sockets, so

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/ports"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/host/ports"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func buildMetadataSettings(t *testing.T) config.Metadata {

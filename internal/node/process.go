@@ -11,8 +11,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // ServerProcess is what a server keeps when a restore of etcd makes it start again. The zero value is a new process.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // errStopped ends the services of a node that was asked to stop.

@@ -9,27 +9,27 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/admin"
-	"bitlark.example/bitlark/internal/clientaddress"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery"
-	"bitlark.example/bitlark/internal/delivery/playback"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/host"
+	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
-	"bitlark.example/bitlark/internal/ingest/ownership"
-	"bitlark.example/bitlark/internal/ingest/segmentlog"
-	"bitlark.example/bitlark/internal/initialwindow"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
-	"bitlark.example/bitlark/internal/requestbody"
+	"bitlark.example/bitlark/internal/playback/hls"
+	"bitlark.example/bitlark/internal/playback/web"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/suspension"
-	"bitlark.example/bitlark/internal/web"
+	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/transport/clientaddress"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 const bitsPerMegabit = 1e6
@@ -38,9 +38,9 @@ const bitsPerMegabit = 1e6
 type server struct {
 	*member
 	hub      *replica.Hub
-	ingest   *ingest.Service
+	ingest   *streamlog.Service
 	delivery *delivery.Service
-	playback *playback.Service
+	playback *hls.Service
 	drain    *drainState
 	process  *ServerProcess
 	storage  storageMonitor
@@ -118,7 +118,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
-	s.ingest, err = ingest.New(ingest.Options{
+	s.ingest, err = streamlog.New(streamlog.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
@@ -157,7 +157,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	web.RegisterRoutes(mux, s.self, s.metadata)
 	s.ingest.RegisterRoutes(mux)
 	s.delivery.RegisterRoutes(mux)
-	s.playback = playback.New(playback.Options{
+	s.playback = hls.New(hls.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.playback.RegisterRoutes(mux)
@@ -181,7 +181,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
-	readInitialWindow := initialwindow.NewCachedReader()
+	readInitialWindow := host.NewInitialWindowReader()
 	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.
 		readInitialWindow = func() float64 { return 0 }
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 func TestFailedWriteOfPositionIsRepeated(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"testing"
 
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/jsonfile"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 type heldStreamMap map[string]ownership.HeldStream

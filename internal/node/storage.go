@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/delivery/egress"
 )
 
 // repairWarningTime leaves the rest of a repair's 60 s for a takeover and TCP's slow start on a long path.

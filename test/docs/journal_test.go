@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"bitlark.example/bitlark/internal/golden"
+	"bitlark.example/bitlark/internal/testkit/golden"
 )
 
 func TestJournalIndexNamesEveryEntry(t *testing.T) {

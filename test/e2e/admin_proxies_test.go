@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestProxySettingsCancelAnAbandonedAdminCall(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/web"
+	"bitlark.example/bitlark/internal/playback/web"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // renderMeterScript records the milliseconds from the first change of each refresh to the end of its frame.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // Two backlogs of 200 s stand in for a long pause, because the rewind playlist lists at most 290 s.

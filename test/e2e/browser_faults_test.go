@@ -17,9 +17,9 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
-	"bitlark.example/bitlark/internal/web"
+	"bitlark.example/bitlark/internal/playback/web"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func (w *browserWindow) pauseLiveVideo() {

@@ -13,7 +13,7 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestWaitingWatchPageShowsTheFirstSegmentOfARestartedFMP4Broadcast(t *testing.T) {

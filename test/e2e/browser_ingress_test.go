@@ -8,11 +8,11 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/ingress/ingresstest"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // audioGapFilter drops the audio from gapStart to gapEnd.

@@ -7,7 +7,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // The target duration of a session never falls, so it must not set the page's latency.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // On a fast link, Chromium's own player fails about half of its starts unless its first reload of

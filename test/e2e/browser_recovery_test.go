@@ -9,7 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestWatchPageThatRejoinsAfterItsSourceEndsFollowsOnlyACurrentRaid(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // holdReloadsScript postpones the playlist requests of hls.js, as the timers of a background tab do, until sendHeldReloads is called.

@@ -18,10 +18,10 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // encodeBrowserSegments returns 2 s segments. The luma of their top left corner is 16 plus twice the time in seconds.

@@ -20,13 +20,13 @@ import (
 	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/demo"
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/playback/web"
+	"bitlark.example/bitlark/internal/publish/demo"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/web"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 func (w *browserWindow) waitForText(selector, expected string) {

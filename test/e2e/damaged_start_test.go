@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // invertFiles inverts every bit of each file, in place.

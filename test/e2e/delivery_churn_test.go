@@ -14,8 +14,8 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // In 30 minutes these give over 10,000 broadcasts and 100,000 lookups of unknown names.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestDevRunsEveryNodeAndStopsThem(t *testing.T) {

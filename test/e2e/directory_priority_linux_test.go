@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // With equal priorities, the directory nodes of an overloaded cluster take the cores that they share with its servers.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestServerReportsItsDiskFaultAndRecovers(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestOnlyOneOfThreeServersCanBeDrained(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // ffmpeg and VLC send every playlist request to their first server, and stop if that refuses the connection.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func TestDrainAfterSIGTERMContinuesAcrossARestore(t *testing.T) {

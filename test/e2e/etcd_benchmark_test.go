@@ -16,20 +16,20 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/egress"
-	"bitlark.example/bitlark/internal/ingest"
-	"bitlark.example/bitlark/internal/ingest/segmentlog"
-	"bitlark.example/bitlark/internal/ingest/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
-	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/suspension"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 const fleetTimeout = 2 * time.Minute
@@ -156,12 +156,12 @@ func (emptyDelivery) GetLocationHint(context.Context, string) cluster.StreamLoca
 	return cluster.StreamLocation{}
 }
 
-func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, network *peer.Network) *ingest.Service {
+func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, client *metadata.Client, network *peer.Network) *streamlog.Service {
 	const maxSegmentBytes = 1 << 20
 	log, err := segmentlog.Open("log", segmentlog.Options{FS: memfs.New()})
 	f.checkError(err)
 	metrics := prometheus.NewRegistry()
-	service, err := ingest.New(ingest.Options{
+	service, err := streamlog.New(streamlog.Options{
 		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
 		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
@@ -209,7 +209,7 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 	contexts := map[string]context.Context{"lost": lostContext, "surviving": ctx}
 	members := append(listEmbeddedMembers(cluster.RoleServer, "lost", lostCount), listEmbeddedMembers(cluster.RoleServer, "surviving", survivorCount)...)
 	var clients []*metadata.Client
-	var services []*ingest.Service
+	var services []*streamlog.Service
 	for _, member := range members {
 		client, network := f.startClient(contexts[member.Region], member)
 		clients, services = append(clients, client), append(services, f.startIngest(contexts[member.Region], member, client, network))
@@ -223,7 +223,7 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 			stream, server := fmt.Sprint("stream-", index), index*len(members)/streamCount
 			key, err := clients[server].RotateKey(ctx, stream)
 			if err == nil {
-				_, err = services[server].UploadSegment(ctx, ingest.Upload{Stream: stream, Key: key, BroadcastID: "a", Body: []byte(stream)})
+				_, err = services[server].UploadSegment(ctx, streamlog.Upload{Stream: stream, Key: key, BroadcastID: "a", Body: []byte(stream)})
 			}
 			return err
 		})
@@ -270,7 +270,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 	f.etcd.Endpoints = slices.Repeat(f.etcd.Endpoints, 5)
 	members := append(listEmbeddedMembers(cluster.RoleDirectory, "fleet", directoryCount), listEmbeddedMembers(cluster.RoleServer, "fleet", serverCount)...)
 	var clients []*metadata.Client
-	var services []*ingest.Service
+	var services []*streamlog.Service
 	for _, member := range members {
 		client, network := f.startClient(ctx, member)
 		clients = append(clients, client)
@@ -307,7 +307,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 			dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(startsPerSecond))
 			time.Sleep(time.Until(dueAt))
 			starts.Go(func() {
-				upload := ingest.Upload{Stream: fmt.Sprint("stream-", index), BroadcastID: "a", Body: []byte{1}}
+				upload := streamlog.Upload{Stream: fmt.Sprint("stream-", index), BroadcastID: "a", Body: []byte{1}}
 				if repeatRequest(func(ctx context.Context) (err error) {
 					upload.Key, err = clients[index%directoryCount].RotateKey(ctx, upload.Stream)
 					return err

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // No node has evidence of the rollback, so none fences etcd.

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/devcluster"
-	"bitlark.example/bitlark/internal/subprocess"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/host/subprocess"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func TestEmptyNodesNameTheMissingCommand(t *testing.T) {

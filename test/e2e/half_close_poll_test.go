@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestHeldPollIsAnsweredAfterHalfClose(t *testing.T) {

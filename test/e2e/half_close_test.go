@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // At this capacity a body needs several egress grants, so the client's FIN arrives during a wait.

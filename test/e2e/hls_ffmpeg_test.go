@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/subprocess"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // externalProgram is an encoder or player that runs until the test ends.

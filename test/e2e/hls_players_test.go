@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 var encoderOptions = flag.String("hls-options", "", `ffmpeg options for TestPlayersContinueThroughFaults, such as "-hls_segment_type fmp4"`)

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // The tests in this file reproduce faults that operators have reported for other streaming servers.

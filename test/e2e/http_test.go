@@ -14,7 +14,7 @@ import (
 
 	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // sendRequest follows redirects, and returns the last response with its body. key may be "".

@@ -15,8 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 var ingestFullLength = flag.Bool("ingest-full-length", false, "run the ingest fault tests for minutes, with a full window")

@@ -13,8 +13,8 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // uploadAnswer is the body of an acknowledgement or of a problem.

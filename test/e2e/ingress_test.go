@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // modernFFmpegVariable names an ffmpeg of version 8 or later, which writes Enhanced RTMP.

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // Two streams of 1.5 MB segments stall for 12 s. One also has slow viewers on shaped links, and viewers that pause,

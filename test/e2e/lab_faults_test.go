@@ -12,7 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/runner/result"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // These tests are short versions of workloads/faults. The lab exits 1 on any violated promise.

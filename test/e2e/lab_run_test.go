@@ -15,8 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan/plantest"
 	"bitlark.example/bitlark/internal/lab/runner/result"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // labRun is a workload file, and a directory for everything that runs of it write.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }

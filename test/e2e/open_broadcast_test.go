@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestOpenedStreamIsOfflineUntilItsFirstSegment(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func TestStalledUploadsAreBoundedAndBlockNoRetry(t *testing.T) {

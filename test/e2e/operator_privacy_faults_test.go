@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // startEtcdProxy returns a flag by which a node reaches etcd only until cutEtcdLink is called.

@@ -15,10 +15,10 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // startDelayProxy forwards connections from address to target. It delays the bytes toward target

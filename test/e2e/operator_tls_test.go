@@ -21,8 +21,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // testCertificate is a certificate for 127.0.0.1, stored in PEM files.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestProxiesLogNoCredentialOfAFailedAttempt(t *testing.T) {

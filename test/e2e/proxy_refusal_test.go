@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func TestNginxRepeatsAFileThatADirectoryNodeRefuses(t *testing.T) {

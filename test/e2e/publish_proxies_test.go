@@ -16,8 +16,8 @@ import (
 	"testing/iotest"
 
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // startProxy runs the settings of deploy/ for name in front of c, as docs/operate/proxies.md describes,

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // TestViewersOutliveTheSourceOfTheirReplica fails the first replica of a region, from which the

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/jsonfile"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // waitForStateFile waits until the file name of server id contains text, or until it does not.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // switchEtcdVolume restarts etcd on volume, and waits for the expected historyLostGauge of runningIDs.

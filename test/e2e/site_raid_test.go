@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/access/signature"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/hlsplayer"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/signature"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 func startFollower(t *testing.T, c *testcluster.Cluster, stream, region string) *testViewer {

@@ -9,7 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // startForwarder forwards the connections of its listener to target. They outlast the listener.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/testcluster"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // progressTimeout bounds the wait for traffic on a slow machine. It is not a speed target.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 // startClientProcess runs command until the test ends, and passes its standard output to

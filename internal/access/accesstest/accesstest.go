@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"bitlark.example/bitlark/internal/access"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // AdminToken authorizes the admin routes of NewMux.

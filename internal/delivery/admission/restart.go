@@ -3,8 +3,8 @@ package admission
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // journal/bug-restart-gives-slots-to-new-viewers.md explains the rules in this file.

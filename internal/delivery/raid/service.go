@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/delivery/replica"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 

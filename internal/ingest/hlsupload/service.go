@@ -22,14 +22,14 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/health"
-	"bitlark.example/bitlark/internal/ingest/ownership"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/requestbody"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 const (
@@ -46,9 +46,9 @@ const (
 	maxFileNameBytes   = 255
 )
 
-// Ingest saves segments and reads the window. *ingest.Service implements it.
+// Ingest saves segments and reads the window. *streamlog.Service implements it.
 type Ingest interface {
-	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
+	UploadSegment(ctx context.Context, upload streamlog.Upload) (streamlog.Result, error)
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
 	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
@@ -320,7 +320,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 // serveMedia stores an initialization section, or saves a segment file.
 func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body []byte, own *ticket) error {
 	name := strings.Clone(request.PathValue("file"))
-	bitrateBps, err := ingest.ParseBitrate(request.Header)
+	bitrateBps, err := streamlog.ParseBitrate(request.Header)
 	if err != nil {
 		return err
 	}
@@ -341,7 +341,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		return err
 	}
 	requestID, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	complete, err := newFile(name, ingest.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
+	complete, err := newFile(name, streamlog.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
 	if err != nil {
 		return err
 	}

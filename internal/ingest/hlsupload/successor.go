@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/requestbody"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 // getLatestService returns s, or the Service that has replaced it after a restore of etcd.

@@ -15,8 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const unverifiedOutageDuration = 10 * time.Second

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // serverName is the name that clients verify, whatever address they dial.

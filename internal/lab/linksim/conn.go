@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // lingerTimeout limits how long a closed connection waits for a receiver that does not read.

@@ -17,11 +17,11 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/host/ports"
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
-	"bitlark.example/bitlark/internal/ports"
-	"bitlark.example/bitlark/internal/subprocess"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const memberVariable = "LINKSIM_TEST_MEMBER"

@@ -5,7 +5,7 @@ import (
 	"net"
 	"syscall"
 
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // DialTCP is the default of Options.DialSocket. It returns a *rawsocket.Conn.

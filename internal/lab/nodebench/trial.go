@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/lab/nodebench/load"
-	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/credentials"
-	"bitlark.example/bitlark/internal/delivery/replica"
-	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/peer/peertest"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/transport/credentials"
+	"bitlark.example/bitlark/internal/transport/peer"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 const (

@@ -3,7 +3,7 @@ package simulator
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/linksim"
 )

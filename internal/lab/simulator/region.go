@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/placement"
 )

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"bitlark.example/bitlark/internal/egress"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/placement"
 )
 

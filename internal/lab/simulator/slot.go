@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/delivery/selection"
-	"bitlark.example/bitlark/internal/egress"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 

@@ -3,12 +3,12 @@ package simulator
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // viewer belongs to its own region. Other regions read only the fields of its profile.

@@ -9,9 +9,9 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // The input has 17 s of video with a keyframe every 8 s, and audio that starts or changes at changeTime.

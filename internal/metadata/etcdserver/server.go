@@ -21,8 +21,8 @@ import (
 
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 const (

@@ -13,12 +13,12 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/host/ports"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
-	"bitlark.example/bitlark/internal/peer/peertest"
-	"bitlark.example/bitlark/internal/ports"
-	"bitlark.example/bitlark/internal/testwait"
+	"bitlark.example/bitlark/internal/testkit/testwait"
+	"bitlark.example/bitlark/internal/transport/credentials"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 // Etcd is a running etcd cluster with the cluster's TLS identity.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/access/token"
 )
 
 func TestFullServersStayInTheEntryList(t *testing.T) {

@@ -22,16 +22,16 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/peer"
-	"bitlark.example/bitlark/internal/peer/peertest"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/peer"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
 const (

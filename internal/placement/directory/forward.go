@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/httpserver"
-	"bitlark.example/bitlark/internal/requestbody"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 // HTTPProtocol is the peer protocol on which each server serves its public routes.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/admissionhold"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // setFreeRate changes the free capacity of every server, and waits until all directory nodes know it.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // repeatRefusals makes each of directories refuse a displaced viewer of each of regions in every interval, for 20 s.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/knownissue"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // refuseDisplacedViewer makes east-directory-0 hold the region east while isCut applies.

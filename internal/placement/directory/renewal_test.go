@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/access/token"
 )
 
 func TestRefusalRenewsValidToken(t *testing.T) {

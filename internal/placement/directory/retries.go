@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // retryShardCount spreads the lookups that have a token over that many locks.

@@ -19,19 +19,19 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
-	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/admissionhold"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/entrylist"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
 	"bitlark.example/bitlark/internal/timing"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 const (

@@ -15,11 +15,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/directory"
-	"bitlark.example/bitlark/internal/token"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/token"
 )
 
 // client is one simulated viewer.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/lab/realnet"
-	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/timing"
 )
 

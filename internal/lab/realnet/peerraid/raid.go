@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/host/subprocess"
 	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/workload"
-	"bitlark.example/bitlark/internal/subprocess"
 	"bitlark.example/bitlark/internal/timing"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/workload"
-	"bitlark.example/bitlark/internal/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"sync"
 
-	"bitlark.example/bitlark/internal/httpserver"
 	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // serverGroup serves fixed responses through the product's listener.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/notify"
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // connection is a net.Conn for one reader at a time.

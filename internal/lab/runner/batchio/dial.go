@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 type modeKey struct{}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bitlark.example/bitlark/internal/rawsocket"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // Poller wakes the readers of its connections. Each connection is in one of two epoll instances.

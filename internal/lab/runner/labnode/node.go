@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/node"
-	"bitlark.example/bitlark/internal/priority"
 )
 
 // Run reads a Config and then Commands from input, and writes telemetry samples to output. It
@@ -48,7 +48,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		reader.capacityBps = nodeConfig.Server.CapacityMbps * bitsPerMegabit
 		group.Go(func() error { return node.RunServer(ctx, *nodeConfig.Server, environment) })
 	case nodeConfig.Directory != nil:
-		priority.YieldToServers(logger)
+		host.YieldToServers(logger)
 		group.Go(func() error { return node.RunDirectory(ctx, *nodeConfig.Directory, environment) })
 	case nodeConfig.Metadata != nil:
 		group.Go(func() error { return emulator.ProxyMetadata(ctx, nodeConfig.Proxy) })

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bitlark.example/bitlark/internal/credentials"
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/labtls"
 	"bitlark.example/bitlark/internal/lab/linksim"
@@ -29,7 +29,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/lab/runner/wire"
 	"bitlark.example/bitlark/internal/lab/workload"
-	"bitlark.example/bitlark/internal/token"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // Config is the JSON value on a worker's standard input.

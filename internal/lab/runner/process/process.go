@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bitlark.example/bitlark/internal/subprocess"
+	"bitlark.example/bitlark/internal/host/subprocess"
 )
 
 // sendTimeout bounds a write to a child that does not read its input, such as a paused one.

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/peer"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 // Protocol is the peer protocol of the directory's gRPC service.

@@ -1,0 +1,76 @@
+package hls
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+const (
+	playlistContentType  = "application/vnd.apple.mpegurl"
+	initializationPrefix = "init-"
+	programTimeLayout    = "2006-01-02T15:04:05.000Z"
+	// initialPathway and variantID are the names that the steering manifest refers to.
+	initialPathway = "initial"
+	variantID      = "source"
+)
+
+func isMP4(info segment.Info) bool {
+	return strings.HasPrefix(info.ContentType, media.ContentTypeMP4)
+}
+
+// formatMultivariantPlaylist has one variant, because ffmpeg downloads from every variant. The
+// backup servers are in the steering manifest instead.
+func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes string) []byte {
+	query := path.formatStartQuery()
+	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n"+
+		"#EXT-X-STREAM-INF:%s,PATHWAY-ID=%[2]q,STABLE-VARIANT-ID=%[4]q\n%s\n",
+		serverURL+path.buildPath(steeringFile)+query, initialPathway, attributes, variantID, serverURL+path.buildPath(playlistFile)+query)
+}
+
+// formatMediaPlaylist lists infos, which are at least one segment with consecutive media sequence numbers. It
+// depends on nothing else, so a player can change servers at any reload. The playlist package of
+// gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
+func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, canBlockReload, hasEnded bool) []byte {
+	first := infos[0]
+	discontinuitySequence := first.DiscontinuityCount
+	if hasDiscontinuityTag(first) {
+		discontinuitySequence--
+	}
+	version, suffix := 3, ".ts\n"
+	if isMP4(first) {
+		version, suffix = 7, ".m4s\n"
+	}
+	playlist := fmt.Appendf(make([]byte, 0, 256+96*len(infos)),
+		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=%d\n",
+		version, targetDuration/time.Second, first.GetMediaSequence(), discontinuitySequence, -2*targetDuration/time.Second)
+	if canBlockReload {
+		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
+	}
+	for index, info := range infos {
+		if info.ProgramTimeNanos != 0 {
+			playlist = append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...)
+			playlist = append(time.Unix(0, info.ProgramTimeNanos).UTC().AppendFormat(playlist, programTimeLayout), '\n')
+		}
+		if hasDiscontinuityTag(info) {
+			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		if isMP4(info) && (index == 0 || info.Discontinuity) {
+			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
+		}
+		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
+		playlist = append(strconv.AppendUint(append(playlist, ",\n"...), info.Number, 10), suffix...)
+	}
+	if hasEnded {
+		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)
+	}
+	return playlist
+}
+
+func hasDiscontinuityTag(info segment.Info) bool {
+	return info.Discontinuity && info.DiscontinuityCount > 0
+}

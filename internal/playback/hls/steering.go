@@ -1,0 +1,93 @@
+package hls
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/token"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
+)
+
+const (
+	steeringTTL = 20 * time.Second
+	// A player never updates a pathway, so the token in its URL must outlast many reloads to give
+	// the viewer priority. Pathways get new names and tokens once per pathwayPeriod, and a
+	// token is valid until the end of the period after its own.
+	pathwayPeriod       = 10 * time.Minute
+	localBackupCount    = 2
+	maxPathwayIDLength  = 64
+	queryCurrentPathway = "_HLS_pathway"
+)
+
+// steeringManifest is the document of HLS content steering (draft-pantos-hls-rfc8216bis, section 7).
+type steeringManifest struct {
+	Version         int            `json:"VERSION"`
+	TTL             int            `json:"TTL"`
+	ReloadURI       string         `json:"RELOAD-URI,omitempty"`
+	PathwayPriority []string       `json:"PATHWAY-PRIORITY"`
+	PathwayClones   []pathwayClone `json:"PATHWAY-CLONES,omitempty"`
+}
+
+type pathwayClone struct {
+	BaseID         string `json:"BASE-ID"`
+	ID             string `json:"ID"`
+	URIReplacement struct {
+		PerVariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+	} `json:"URI-REPLACEMENT"`
+}
+
+// RegisterSteering adds the steering manifest to mux. Directory nodes serve it too: a player
+// reloads it there, so that it keeps learning of backup servers after its own server is gone.
+func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *token.Signer) {
+	mux.HandleFunc(strings.Replace(api.RouteHLSSession, "{file}", steeringFile, 1), access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
+		api.SetPlaybackHeaders(writer.Header())
+		path, claims, err := parseSessionPath(request, signer)
+		if err != nil {
+			api.WriteError(writer, err)
+			return
+		}
+		currentPathway := request.URL.Query().Get(queryCurrentPathway)
+		if currentPathway == "" || len(currentPathway) > maxPathwayIDLength {
+			currentPathway = initialPathway
+		}
+		manifest := buildSteeringManifest(time.Now(), roster.GetRoster(), signer, path, claims, currentPathway)
+		document, _ := json.Marshal(manifest) // The type has no value that fails.
+		writeDocument(writer, "application/json", document)
+	})
+}
+
+// buildSteeringManifest ranks currentPathway first, so a player changes servers only on a failure.
+// A backup has no slot for the viewer; it admits, redirects or refuses the viewer on arrival.
+func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.Signer, path sessionPath, claims token.Claims, currentPathway string) steeringManifest {
+	period := now.Truncate(pathwayPeriod)
+	if claims.ExpiresAt.After(now) { // An expired token does not regain its priority.
+		claims.ExpiresAt = period.Add(2 * pathwayPeriod)
+	}
+	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL / time.Second), PathwayPriority: []string{currentPathway}}
+	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
+	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
+		path.token = signer.SignToken(claims)
+		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatStartQuery()
+	}
+
+	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount, 1) {
+		backupClaims := claims
+		backupClaims.Server = backup.ID
+		path.token = signer.SignToken(backupClaims)
+		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
+		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile) + path.formatStartQuery()}
+		manifest.PathwayClones = append(manifest.PathwayClones, clone)
+		if clone.ID != currentPathway {
+			manifest.PathwayPriority = append(manifest.PathwayPriority, clone.ID)
+		}
+	}
+	return manifest
+}

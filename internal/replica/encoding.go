@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/segment/segmentpb"
+)
+
+// status is a decoded replicapb.Status.
+type status struct {
+	hasProof  bool
+	proof     segment.Proof
+	hasRoute  bool
+	location  cluster.StreamLocation
+	ancestors []cluster.NodeID
+
+	isSenderSaturated bool
+	// isProofEarly is true if the proof was dated after its arrival, so this machine's clock has stopped.
+	isProofEarly bool
+}
+
+func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
+	anchor := to.getAnchor()
+	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream), Lease: r.hub.encodeLease(r.stream, anchor)}
+	if anchor.clockID != 0 && !r.proof.ValidAt.IsZero() {
+		encoded.Proof = &replicapb.Proof{
+			NewestNumber: r.proof.NewestNumber,
+			Ended:        r.proof.Ended,
+			IsFinal:      r.proof.IsFinal,
+			ValidAt:      anchor.convertTime(r.getProofTime()),
+		}
+	}
+	if withRoute {
+		encoded.Route = encodeLocation(r.location)
+		for _, ancestor := range r.upstream.ancestors {
+			encoded.Route.Ancestors = append(encoded.Route.Ancestors, string(ancestor))
+		}
+	}
+	return encoded
+}
+
+// encodeRelay returns nil unless to is asked as a gateway. The caller has not changed the source yet.
+func (r *Replica) encodeRelay(to candidate) *replicapb.Relay {
+	if to.relayedOrigin == "" {
+		return nil
+	}
+	relay := &replicapb.Relay{Route: encodeLocation(r.location), Origin: string(to.relayedOrigin)}
+	if _, hasFailed := r.upstream.failedAt[r.upstream.source]; hasFailed {
+		relay.FailedSource = string(r.upstream.source)
+	}
+	return relay
+}
+
+func encodeLocation(location cluster.StreamLocation) *replicapb.Route {
+	return &replicapb.Route{
+		Epoch:      location.Epoch,
+		Owner:      string(location.Owner),
+		Backup:     string(location.Backup),
+		BitrateBps: location.BitrateBps,
+		Live:       location.Live,
+	}
+}
+
+func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocation {
+	return cluster.StreamLocation{
+		Stream:     stream,
+		Epoch:      route.Epoch,
+		Owner:      cluster.NodeID(route.Owner),
+		Backup:     cluster.NodeID(route.Backup),
+		BitrateBps: route.BitrateBps,
+		Live:       route.Live,
+	}
+}
+
+// decodeStatus omits a proof that was computed for an earlier process of this server.
+func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
+	decoded := status{isSenderSaturated: batch.Saturated}
+	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
+		if decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now); decoded.isProofEarly {
+			h.clock.suspensions.ConfirmStep()
+			h.getLink(from).replacePeerAnchor(now)
+		}
+		decoded.proof = segment.Proof{
+			NewestNumber: proof.NewestNumber,
+			Ended:        proof.Ended,
+			IsFinal:      proof.IsFinal,
+			ValidAt:      h.clock.decodeReading(proof.ValidAt, now),
+		}
+	}
+	if route := encoded.GetRoute(); route != nil {
+		decoded.hasRoute = true
+		decoded.location = decodeLocation(stream, route)
+		for _, ancestor := range route.Ancestors {
+			decoded.ancestors = append(decoded.ancestors, cluster.NodeID(ancestor))
+		}
+	}
+	return decoded
+}
+
+func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *replicapb.Segment {
+	return &replicapb.Segment{
+		Stream:              stream,
+		Number:              sent.Number,
+		PreviousNumber:      sent.PreviousNumber,
+		Discontinuity:       sent.Discontinuity,
+		DiscontinuityCount:  sent.DiscontinuityCount,
+		DurationNanoseconds: int64(sent.Duration),
+		ContentType:         []byte(sent.ContentType),
+		Digest:              sent.Digest[:],
+		Timeline:            segmentpb.EncodeTimeline(sent.Timeline),
+		ReceiverClockId:     anchor.clockID,
+		SavedAt:             anchor.convertTime(sent.SavedAt),
+	}
+}
+
+// decodeSegment returns false if body does not have the digest in header.
+func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Time) (*segment.Segment, bool) {
+	digest := sha256.Sum256(body)
+	return &segment.Segment{
+		Info: segment.Info{
+			Number:             header.Number,
+			PreviousNumber:     header.PreviousNumber,
+			Discontinuity:      header.Discontinuity,
+			DiscontinuityCount: header.DiscontinuityCount,
+			Duration:           time.Duration(header.DurationNanoseconds),
+			ContentType:        string(header.ContentType),
+			Size:               len(body),
+			Digest:             digest,
+			Timeline:           segmentpb.DecodeTimeline(header.Timeline),
+		},
+		SavedAt: h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now)),
+		Body:    body,
+	}, bytes.Equal(digest[:], header.Digest)
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/replica/replicapb"
+)
+
+// controlHandler and segmentHandler implement peer.Handler for the two protocols.
+type (
+	controlHandler struct{ *Hub }
+	segmentHandler struct{ *Hub }
+)
+
+func (h *Hub) decodeHeader(from cluster.NodeID, header []byte, message proto.Message) bool {
+	err := proto.Unmarshal(header, message)
+	if err != nil {
+		h.options.Logger.Warn("replica message cannot be decoded", "peer", from, "error", err)
+	}
+	return err == nil
+}
+
+func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
+	batch, now := &replicapb.Batch{}, time.Now()
+	if !h.decodeHeader(from, header, batch) {
+		return
+	}
+	h.getLink(from).recordBatch(batch, now)
+	for _, control := range batch.Controls {
+		h.handleControl(from, control, batch, now)
+	}
+}
+
+func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
+	stream := control.Stream
+	encoded := cmp.Or(control.GetStatus(), control.GetProbeReply())
+	if takedown := encoded.GetTakedown(); takedown != nil {
+		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
+	}
+	if lease := encoded.GetLease(); lease != nil && batch.ReceiverClockId == h.clock.id {
+		h.addLease(stream, lease, now)
+	}
+	switch kind := control.Kind.(type) {
+	case *replicapb.Control_SubscribeAfter:
+		r := h.lockReplica(stream)
+		defer r.mu.Unlock()
+		if relay := control.Relay; relay.GetRoute() != nil {
+			r.startRelay(decodeLocation(stream, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
+		}
+		r.handleSubscribe(from, kind.SubscribeAfter, now)
+	case *replicapb.Control_Unsubscribe:
+		h.updateReplica(stream, func(r *Replica) { r.removeSubscriber(from) })
+	case *replicapb.Control_Reject:
+		h.updateReplica(stream, func(r *Replica) { r.failSource(from, reasonRejected, now) })
+	case *replicapb.Control_Status:
+		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
+		r := h.lockReplica(stream)
+		defer r.mu.Unlock()
+		r.handleStatus(from, h.decodeStatus(from, stream, kind.Status, batch, now), now)
+	case *replicapb.Control_Probe:
+		h.handleProbe(from, stream, control.Relay != nil)
+	case *replicapb.Control_NewestQuery:
+		h.updateReplica(stream, func(r *Replica) { r.handleQuery(from, kind.NewestQuery, now) })
+	case *replicapb.Control_NewestAnswer:
+		if answer := kind.NewestAnswer; batch.ReceiverClockId == h.clock.id {
+			h.updateReplica(stream, func(r *Replica) { r.recordAnswer(h.clock.startedAt.Add(time.Duration(answer.Id)), answer.Number) })
+		}
+	case *replicapb.Control_Prefetch:
+		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })
+	case *replicapb.Control_ProbeReply:
+		received := h.decodeStatus(from, stream, kind.ProbeReply, batch, now)
+		h.updateReplica(stream, func(r *Replica) { r.handleProbeReply(from, received, now) })
+	case *replicapb.Control_FetchNumber:
+		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
+			h.answerFetch(from, stream, kind.FetchNumber, nil)
+		}
+	case *replicapb.Control_FetchFailedNumber:
+		h.updateReplica(stream, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
+	}
+}
+
+// HandleDisconnect ends the subscriptions in both directions, as the peer does.
+func (h controlHandler) HandleDisconnect(peer cluster.NodeID) {
+	if h.lifetime.Err() != nil {
+		return
+	}
+	h.clock.suspensions.ConfirmStep() // A long pause ends every session, and with it the evidence of decodeStatus.
+	h.links.Delete(peer)
+	now := time.Now()
+	h.visitReplicas(func(r *Replica) {
+		r.removeSubscriber(peer)
+		for number := range r.fetches {
+			r.handleFetchFailure(peer, number)
+		}
+		r.failSource(peer, reasonDisconnected, now)
+	})
+}
+
+func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte) {
+	header := &replicapb.Segment{}
+	if !h.decodeHeader(from, encoded, header) || header.ReceiverClockId != h.clock.id {
+		return
+	}
+	h.metrics.receivedBytes.Add(float64(len(body)))
+	now := time.Now()
+	received, intact := h.decodeSegment(header, body, now)
+	if !intact {
+		h.options.Logger.Warn("replica segment has a wrong digest", "stream", header.Stream, "number", header.Number, "peer", from)
+	}
+	h.updateReplica(header.Stream, func(r *Replica) {
+		if !intact {
+			r.failSource(from, reasonCorrupt, now)
+		} else if r.isStarted() {
+			r.addSegment(received, now)
+		}
+	})
+}
+
+// HandleDisconnect ends the control session too, because segments may have been lost.
+func (h segmentHandler) HandleDisconnect(peer cluster.NodeID) {
+	if value, found := h.links.Load(peer); found && value.(*link).usesSegments.Load() {
+		h.controlMessenger.DisconnectPeer(peer)
+	}
+}

@@ -1,0 +1,208 @@
+// Package replica copies live streams between servers and proves that each copy is fresh.
+// docs/design/replication.md describes the protocol.
+//
+// Lock order: Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer"
+)
+
+const (
+	controlProtocol = "replica-control"
+	segmentProtocol = "replica-segments"
+	// tickInterval is the resolution of every timeout of a replica.
+	tickInterval = 100 * time.Millisecond
+	// pauseThreshold is the interval between two ticks that indicates a pause of this process.
+	pauseThreshold = 500 * time.Millisecond
+)
+
+// Locator finds a stream and the servers to copy it from.
+type Locator interface {
+	// LocateStream returns the sources in order of preference, or cluster.ErrStreamUnknown.
+	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+}
+
+// Window reads saved segments from the owner or the backup.
+type Window interface {
+	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
+}
+
+// Options configures a Hub.
+type Options struct {
+	Self    cluster.NodeID
+	Network *peer.Network
+	Roster  cluster.RosterSource
+	Locator Locator
+	Window  Window
+	// Leases, unless nil, are passed on with each status.
+	Leases *access.Leases
+	// IsSegmentStored reports whether the Window has a segment on this server. It is called without a lock. Nil means true.
+	IsSegmentStored func(stream string, number uint64) bool
+	// ChargeEgress is called with the payload size of each segment sent to another server. It
+	// must not block or call the Hub.
+	ChargeEgress func(bytes int)
+	// ResumeWaiters, unless nil, is called after a Snapshot.Changed has been closed, with the new newest
+	// segment or nil. It must not block or call the Hub.
+	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
+	// IsSaturated reports whether this server lacks CPU time. Nil means never.
+	IsSaturated func() bool
+	// Suspensions is from suspension.NewConfirmingDetector. Nil selects the clocks of the machine.
+	Suspensions *suspension.Detector
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Hub holds the replicas of one server. Only its methods with a context block.
+type Hub struct {
+	options          Options
+	metrics          metrics
+	clock            clock
+	controlMessenger *peer.Messenger
+	segmentMessenger *peer.Messenger
+
+	replicas  sync.Map // Stream name to *Replica.
+	links     sync.Map // cluster.NodeID to *link.
+	takedowns sync.Map // Stream name to *replicapb.Takedown.
+	copyBps   atomic.Int64
+	warmer    gatewayWarmer
+
+	probeLimiter *rate.Limiter
+
+	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
+	tasks       sync.WaitGroup
+	lifetime    context.Context // Ends when Run stops.
+	endLifetime context.CancelFunc
+}
+
+// New returns a Hub. The caller must call Run.
+func New(options Options) *Hub {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.IsSaturated == nil {
+		options.IsSaturated = func() bool { return false }
+	}
+	h := &Hub{
+		options: options,
+		metrics: newMetrics(options.Metrics),
+		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil))},
+	}
+	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
+	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
+	h.segmentMessenger = peer.NewMessenger(options.Network, segmentProtocol, segmentHandler{h})
+	return h
+}
+
+// Run returns after ctx ends and the goroutines of the Hub have exited.
+func (h *Hub) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.controlMessenger.Run(ctx) })
+	group.Go(func() error { return h.segmentMessenger.Run(ctx) })
+	h.runTicks(ctx)
+	h.taskMu.Lock()
+	h.endLifetime()
+	h.taskMu.Unlock()
+	h.tasks.Wait()
+	return group.Wait()
+}
+
+func (h *Hub) runTicks(ctx context.Context) {
+	previousTickAt := time.Now()
+	var suspendedTotal time.Duration
+	for timing.WaitForTick(ctx, tickInterval) {
+		now := time.Now()
+		wasPaused := now.Sub(previousTickAt) > pauseThreshold
+		previousTickAt = now
+		if total := h.clock.suspensions.GetHistory().Total; total > suspendedTotal {
+			h.handleResume(total - suspendedTotal)
+			suspendedTotal = total
+		}
+		h.visitReplicas(func(r *Replica) {
+			if wasPaused {
+				// The messages of the source are still in the socket, so its silence proves nothing.
+				r.upstream.heardAt, r.upstream.progressAt = now, now
+			}
+			r.handleTick(now)
+		})
+		h.warmGateways(now)
+	}
+}
+
+// GetResumeTime returns when a suspension last aged all proofs, or the zero Time.
+func (h *Hub) GetResumeTime() time.Time { return h.clock.suspensions.GetHistory().GetResumeTime() }
+
+// GetStepTime returns when the wall clock last jumped forward without a sign of a suspension, or the zero Time.
+func (h *Hub) GetStepTime() time.Time { return h.clock.suspensions.GetHistory().GetStepTime() }
+
+func (h *Hub) handleResume(duration time.Duration) {
+	h.options.Logger.Warn("the machine was suspended; earlier proofs count as older", "duration", duration.String())
+	for _, value := range h.links.Range {
+		value.(*link).sendClockReading()
+	}
+	h.visitReplicas(func(r *Replica) {
+		r.publishSnapshot(true)
+		r.requestProof()
+	})
+}
+
+// startTask runs task in a goroutine that Run joins. It does nothing after Run has stopped, so
+// whoever waits for a task also waits for h.lifetime.
+func (h *Hub) startTask(timeout time.Duration, task func(ctx context.Context)) {
+	h.taskMu.Lock()
+	defer h.taskMu.Unlock()
+	if h.lifetime.Err() == nil {
+		h.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(h.lifetime, timeout)
+			defer cancel()
+			task(ctx)
+		})
+	}
+}
+
+// lockReplica returns the replica of stream with its lock held, creating it if necessary.
+func (h *Hub) lockReplica(stream string) *Replica {
+	for {
+		value, found := h.replicas.Load(stream)
+		if !found {
+			if value, found = h.replicas.LoadOrStore(stream, newReplica(h, stream)); !found {
+				h.metrics.replicas.Inc()
+			}
+		}
+		r := value.(*Replica)
+		r.mu.Lock()
+		if !r.removed {
+			return r
+		}
+		r.mu.Unlock()
+	}
+}
+
+// updateReplica calls update with the lock held if stream has a replica, and reports whether it has.
+func (h *Hub) updateReplica(stream string, update func(r *Replica)) bool {
+	value, found := h.replicas.Load(stream)
+	return found && value.(*Replica).applyUpdate(update)
+}
+
+// visitReplicas calls visit for each replica with its lock held.
+func (h *Hub) visitReplicas(visit func(r *Replica)) {
+	for _, value := range h.replicas.Range {
+		value.(*Replica).applyUpdate(visit)
+	}
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+const (
+	// batchDelay collects the routine proofs of several streams into one message.
+	batchDelay       = 10 * time.Millisecond
+	maxBatchControls = 1024
+	// anchorInterval is how often a server that only receives sends its clock reading.
+	anchorInterval = 2 * time.Second
+)
+
+// link is the state that all streams share for one peer. It ends with the control session.
+type link struct {
+	hub  *Hub
+	peer cluster.NodeID
+	// usesSegments is true if this link has sent or requested segments.
+	usesSegments atomic.Bool
+	// isWarm is true once a segment has opened the congestion window towards the peer.
+	isWarm atomic.Bool
+	// Only Hub.warmGateways uses these.
+	keptAliveAt time.Time
+	warmUpBytes int
+
+	mu         sync.Mutex // Guards the fields below, and orders the batches.
+	anchor     clockAnchor
+	controls   []*replicapb.Control
+	flushTimer *time.Timer
+	sentAt     time.Time
+	// needsNewAnchor marks the next batch. anchorReplacedAt is when it was last set.
+	needsNewAnchor   bool
+	anchorReplacedAt time.Time
+}
+
+func (h *Hub) getLink(peer cluster.NodeID) *link {
+	value, found := h.links.Load(peer)
+	if !found {
+		value, _ = h.links.LoadOrStore(peer, &link{hub: h, peer: peer})
+	}
+	return value.(*link)
+}
+
+func (h *Hub) sendUnsubscribe(to cluster.NodeID, stream string) {
+	h.getLink(to).sendControl(&replicapb.Control{Stream: stream, Kind: &replicapb.Control_Unsubscribe{}}, false)
+}
+
+func (l *link) getAnchor() clockAnchor {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.anchor
+}
+
+// isConnected reports whether the peer has sent a message in this session.
+func (l *link) isConnected() bool { return l.getAnchor().clockID != 0 }
+
+// recordBatch updates the anchor, and answers with a clock reading if the peer needs one. The
+// first reading is repeated at once, because it waited for the connection to open. A peer that opens
+// the connection without a request gets a reading too, which shows that this server is running.
+func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isFirstReply := l.anchor.clockID == 0 && (!l.sentAt.IsZero() || len(batch.Controls) == 0)
+	if batch.ReplacesAnchor {
+		l.anchor = clockAnchor{}
+	}
+	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
+	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
+		l.flushControls()
+	}
+}
+
+// sendControl sends control after all earlier ones: at once if urgent, else within batchDelay.
+func (l *link) sendControl(control *replicapb.Control, urgent bool) (startsMessage bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	startsMessage = len(l.controls) == 0
+	l.controls = append(l.controls, control)
+	switch {
+	case urgent || len(l.controls) >= maxBatchControls:
+		l.flushControls()
+	case l.flushTimer == nil:
+		l.flushTimer = time.AfterFunc(batchDelay, l.handleFlushTimer)
+	case startsMessage:
+		l.flushTimer.Reset(batchDelay)
+	}
+	return startsMessage
+}
+
+// sendClockReading renews the peer's anchor after a jump of this server's clock.
+func (l *link) sendClockReading() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flushControls()
+}
+
+// replacePeerAnchor follows a proof that was dated after its arrival. The peer would keep its anchor, and
+// so make every later proof too young, because it takes a lower reading for a delayed one.
+func (l *link) replacePeerAnchor(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now.Sub(l.anchorReplacedAt) > timeouts.PathAllowance { // Earlier proofs are still in transit.
+		l.needsNewAnchor, l.anchorReplacedAt = true, now
+		l.flushControls()
+	}
+}
+
+func (l *link) handleFlushTimer() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.controls) > 0 {
+		l.flushControls()
+	}
+}
+
+// flushControls requires l.mu.
+func (l *link) flushControls() {
+	l.sentAt = time.Now()
+	batch := &replicapb.Batch{
+		SenderClockId:   l.hub.clock.id,
+		SentAt:          l.hub.clock.getReading(l.sentAt),
+		ReceiverClockId: l.anchor.clockID,
+		Controls:        l.controls,
+		Saturated:       l.hub.options.IsSaturated(),
+		ReplacesAnchor:  l.needsNewAnchor,
+	}
+	l.controls, l.needsNewAnchor = nil, false
+	l.hub.metrics.sentBatches.Inc()
+	if !l.hub.controlMessenger.SendMessage(l.peer, batch, nil) {
+		l.handleOverflow()
+	}
+}
+
+// openSegmentConnection dials in parallel with the first subscription. Otherwise the source
+// would dial only after that subscription has arrived.
+func (l *link) openSegmentConnection() {
+	if !l.usesSegments.Swap(true) {
+		l.hub.segmentMessenger.SendMessage(l.peer, &replicapb.Segment{}, nil)
+	}
+}
+
+func (l *link) sendSegment(stream string, sent *segment.Segment) {
+	l.isWarm.Store(true)
+	l.sendPayload(encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body)
+}
+
+// sendPayload sends one message on the segment connection. The peer discards one with an empty header.
+func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
+	l.usesSegments.Store(true)
+	if !l.hub.segmentMessenger.SendMessage(l.peer, header, payload) {
+		l.handleOverflow()
+		return
+	}
+	l.hub.options.ChargeEgress(len(payload))
+	l.hub.metrics.sentBytes.Add(float64(len(payload)))
+}
+
+// handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.
+func (l *link) handleOverflow() {
+	l.hub.metrics.queueOverflows.Inc()
+	l.hub.segmentMessenger.DisconnectPeer(l.peer)
+	l.hub.controlMessenger.DisconnectPeer(l.peer)
+}

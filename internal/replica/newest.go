@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// An acknowledgement does not wait for replicas, so only the holders know the newest number. A query travels along
+// the chain of sources to one origin, and from there to the other, which would be a holder of any later epoch.
+// If a query or its answer is lost, the next proof from after the request answers it.
+
+// queryInterval is the least time between two unanswered queries of a replica. The requests in between share one.
+const queryInterval = 5 * time.Millisecond
+
+// newestQuery is the state of a replica's queries.
+type newestQuery struct {
+	// requestedAt is the latest instant for which an answer is needed.
+	requestedAt, sentAt time.Time
+	isScheduled         bool
+	// No segment above number had been acknowledged at answeredAt.
+	answeredAt time.Time
+	number     uint64
+	// answered is closed and reset when answeredAt advances. It is nil until a request waits.
+	answered chan struct{}
+	relayed  []relayedQuery
+}
+
+// relayedQuery is a subscriber's query that waits for this replica's.
+type relayedQuery struct {
+	link       *link
+	id         int64
+	receivedAt time.Time
+}
+
+// QueryNewestNumber returns a number that no segment acknowledged before since exceeds. That segment may still be
+// in transit. If the number is not known yet, it returns a channel instead: call again after Options.ResumeWaiters has got it.
+func (r *Replica) QueryNewestNumber(since time.Time) (number uint64, answered <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.query.answeredAt.Before(since) {
+		return r.query.number, nil
+	}
+	if r.query.answered == nil {
+		r.query.answered = make(chan struct{})
+	}
+	r.requestQuery(since, time.Now())
+	return 0, r.query.answered
+}
+
+// requestQuery sends or schedules a query, unless one has been sent at since or later.
+func (r *Replica) requestQuery(since, now time.Time) {
+	q := &r.query
+	if q.requestedAt = timing.GetLater(q.requestedAt, since); q.isScheduled || !q.sentAt.Before(q.requestedAt) {
+		return
+	}
+	delay := q.sentAt.Add(queryInterval).Sub(now)
+	if delay <= 0 || !q.answeredAt.Before(q.sentAt) {
+		r.sendQuery(now)
+		return
+	}
+	q.isScheduled = true
+	time.AfterFunc(delay, func() {
+		if r.hub.lifetime.Err() == nil {
+			r.applyUpdate(func(r *Replica) {
+				r.query.isScheduled = false
+				r.sendQuery(time.Now())
+			})
+		}
+	})
+}
+
+// sendQuery does nothing if no request waits.
+func (r *Replica) sendQuery(now time.Time) {
+	target, query := r.upstream.source, &replicapb.NewestQuery{Id: int64(now.Sub(r.hub.clock.startedAt))}
+	if r.isOrigin {
+		if target, query.OriginEpoch = r.location.Owner, r.location.Epoch; target == r.hub.options.Self {
+			target = r.location.Backup
+		}
+	}
+	if target != "" && r.query.answeredAt.Before(r.query.requestedAt) {
+		r.query.sentAt = now
+		r.hub.getLink(target).sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
+	}
+}
+
+// handleQuery never relays the query of an origin, which could return to it. That of a replaced one stays unanswered.
+func (r *Replica) handleQuery(from cluster.NodeID, query *replicapb.NewestQuery, now time.Time) {
+	received := relayedQuery{r.hub.getLink(from), query.Id, now}
+	switch {
+	case query.OriginEpoch != 0:
+		if r.isOrigin && query.OriginEpoch == r.location.Epoch {
+			r.sendAnswer(received)
+		}
+	case r.subscribers[from] == nil:
+	case !r.query.answeredAt.Before(now):
+		r.sendAnswer(received)
+	default:
+		r.query.relayed = append(r.query.relayed, received)
+		r.requestQuery(now, now)
+	}
+}
+
+// getKnownNumber includes the segments that are in transit.
+func (r *Replica) getKnownNumber() uint64 {
+	number := max(r.query.number, r.getNewestNumber())
+	for _, pending := range r.pendingProofs {
+		number = max(number, pending.NewestNumber)
+	}
+	return number
+}
+
+func (r *Replica) sendAnswer(query relayedQuery) {
+	answer := &replicapb.NewestAnswer{Id: query.id, Number: r.getKnownNumber()}
+	query.link.sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_NewestAnswer{NewestAnswer: answer}}, true)
+}
+
+// recordAnswer notes that the sender of an answer or a proof knew no segment above number at validAt.
+func (r *Replica) recordAnswer(validAt time.Time, number uint64) {
+	q := &r.query
+	if !validAt.After(q.answeredAt) {
+		return
+	}
+	q.answeredAt, q.number = validAt, max(number, r.getKnownNumber())
+	q.relayed = slices.DeleteFunc(q.relayed, func(query relayedQuery) bool {
+		if validAt.Before(query.receivedAt) {
+			return false
+		}
+		r.sendAnswer(query)
+		return true
+	})
+	if q.answered != nil {
+		r.announceChange(q.answered, nil, nil)
+		q.answered = nil
+	}
+}
+
+func (r *Replica) expireQueries(now time.Time) {
+	r.query.relayed = slices.DeleteFunc(r.query.relayed, func(query relayedQuery) bool { return now.Sub(query.receivedAt) > timeouts.HoldTime })
+}

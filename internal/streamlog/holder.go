@@ -1,0 +1,232 @@
+package streamlog
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+)
+
+const (
+	// queueTimeout is the longest wait of a request at its owner. It covers one takeover.
+	queueTimeout = 4 * time.Second
+	// forwardTime covers a round trip between regions and the caller's own egress queue.
+	forwardTime = 500 * time.Millisecond
+	// ownerAnswerTime is the time within which an owner answers a request that reaches it.
+	ownerAnswerTime = queueTimeout + forwardTime
+)
+
+var errStopped = errors.New("the server is shutting down")
+
+// localHolder answers from the state of this server.
+type localHolder struct{ service *Service }
+
+func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequest, _ ...grpc.CallOption) (*logpb.SubmitResponse, error) {
+	s := h.service
+	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
+		// An earlier attempt of this request, here or at another server, may have started the broadcast.
+		if currentID := s.getKnownRecord(request.Stream).BroadcastID; !request.End &&
+			(currentID == request.BroadcastId || (request.Run != nil && strings.HasPrefix(currentID, request.BroadcastId))) {
+			s.cancelStart(request.Stream, currentID)
+		}
+		return &logpb.SubmitResponse{Problem: logpb.EncodeProblem(api.NewInvalidKeyProblem(request.Stream))}, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("verify the key of stream %q: %w", request.Stream, err)
+	}
+	outcomes := make(chan ownership.Outcome, 1)
+	queued := ownership.Request{
+		ID:               request.RequestId,
+		Stream:           request.Stream,
+		BroadcastID:      request.BroadcastId,
+		End:              request.End,
+		Open:             request.Open,
+		Run:              decodeRunFile(request.Run),
+		Index:            request.Index,
+		UnusedIndexCount: request.UnusedIndexCount,
+		Duration:         time.Duration(request.DurationNanos),
+		BitrateBps:       request.BitrateBps,
+		ContentType:      request.ContentType,
+		Body:             request.Body,
+		Digest:           sha256.Sum256(request.Body),
+		Deadline:         time.Now().Add(queueTimeout),
+		IsKeyCurrent: func(revision int64) bool {
+			return s.options.Metadata.IsKeyCurrent(request.Stream, string(request.Key), revision)
+		},
+		Respond: func(outcome ownership.Outcome) { outcomes <- outcome },
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s.useNode(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
+	select {
+	case outcome := <-outcomes:
+		if outcome.NeedsKey {
+			if err := s.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
+				return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
+			}
+			return h.SubmitUpload(ctx, request)
+		}
+		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
+			return nil, err
+		}
+		if outcome.Created {
+			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
+			if request.Run != nil {
+				saved.BroadcastID = outcome.Record.Run.BroadcastID
+			}
+			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}
+			// A restore may have lost the record of a broadcast that continues at its floor.
+			floor := s.options.Metadata.GetPosition().Generation.NumberFloor
+			if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
+				s.options.Uploads.RecordBroadcastStart(request.Stream, saved)
+			}
+			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail, queued.UnusedIndexCount)
+			s.options.Uploads.RecordMedia(request.Stream, queued.Body, queued.Duration)
+		}
+		return &logpb.SubmitResponse{
+			Route:      logpb.EncodeRoute(outcome.Record),
+			Redirected: outcome.Redirected,
+			Problem:    logpb.EncodeProblem(outcome.Problem),
+			Number:     outcome.Number,
+			Created:    outcome.Created,
+		}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-s.lifetime.Done():
+		return nil, errStopped
+	}
+}
+
+// cancelStart takes stream offline if the key was revoked between the start of broadcastID and its first save. It does
+// not wait. If it fails, the broadcast ends at its timeout.
+func (s *Service) cancelStart(stream, broadcastID string) {
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		node.SubmitRequest(now, ownership.Request{
+			Stream: stream, BroadcastID: broadcastID, End: true, CancelsStart: true,
+			Deadline: now.Add(queueTimeout), Respond: func(ownership.Outcome) {},
+		})
+	})
+}
+
+func (h localHolder) DescribeStream(ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption) (*logpb.DescribeResponse, error) {
+	response := &logpb.DescribeResponse{}
+	h.service.useNode(func(node *ownership.Node, now time.Time) {
+		if request.Inspect {
+			node.InspectStream(now, request.Stream)
+		}
+		if request.UnreachableEpoch != 0 {
+			node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
+		}
+		node.PinSegment(now, request.Stream, request.RefusedNumber)
+		response = node.DescribeStream(now, request.Stream, request.ListSegments)
+		response.DiskFaults = node.ListDiskFaults(request.Stream)
+	})
+	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
+		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {
+			return nil, fmt.Errorf("store the record of stream %q: %w", request.Stream, err)
+		}
+	}
+	return response, nil
+}
+
+func (h localHolder) ReadSegment(ctx context.Context, request *logpb.ReadRequest, _ ...grpc.CallOption) (*logpb.ReadResponse, error) {
+	return h.service.attachBody(ctx, request, h.service.lookUpSegment(request)), nil
+}
+
+func (h localHolder) RetainSegment(_ context.Context, request *logpb.RetainRequest, _ ...grpc.CallOption) (*logpb.RetainResponse, error) {
+	response := &logpb.RetainResponse{}
+	h.service.useNode(func(node *ownership.Node, now time.Time) {
+		if request.Segment == nil {
+			response.IsAccepting, response.Numbers = node.CanRetain(), node.ListRetained()[request.Stream]
+		} else if number := request.Segment.Number; h.service.mayBeRetained(number) && !h.service.isTakenDown(request.Stream, number) {
+			node.RetainSegment(now, request.Stream, logpb.DecodeSegment(request.Segment), request.Body)
+		}
+	})
+	return response, nil
+}
+
+func (s *Service) lookUpSegment(request *logpb.ReadRequest) *logpb.ReadResponse {
+	if s.isTakenDown(request.Stream, request.Number) { // The server that asks may not know of the takedown.
+		return &logpb.ReadResponse{Status: logpb.ReadStatus_READ_STATUS_EXPIRED}
+	}
+	response := &logpb.ReadResponse{}
+	s.useNode(func(node *ownership.Node, now time.Time) {
+		response = node.LookUpSegment(now, request.Stream, request.Number)
+	})
+	return response
+}
+
+// attachBody reads the segment that response describes, if any. An unreadable one becomes unknown.
+func (s *Service) attachBody(ctx context.Context, request *logpb.ReadRequest, response *logpb.ReadResponse) *logpb.ReadResponse {
+	if response.Segment == nil {
+		return response
+	}
+	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: request.Stream, Epoch: response.Segment.Epoch, Number: request.Number})
+	if !isReadable {
+		return &logpb.ReadResponse{Route: response.Route}
+	}
+	response.Body = body
+	return response
+}
+
+// holderServer serves localHolder to other servers.
+type holderServer struct {
+	logpb.UnimplementedHolderServer
+	service *Service
+}
+
+func (h holderServer) SubmitUpload(ctx context.Context, request *logpb.SubmitRequest) (*logpb.SubmitResponse, error) {
+	upload := h.service.options.UploadBudget.BeginUpload(request.Stream, string(request.Key))
+	defer upload.Close()
+	if problem, isRefused := errors.AsType[*api.Problem](upload.ReserveBytes(len(request.Body))); isRefused {
+		return &logpb.SubmitResponse{Problem: logpb.EncodeProblem(problem)}, nil
+	}
+	return localHolder{h.service}.SubmitUpload(ctx, request)
+}
+
+func (h holderServer) DescribeStream(ctx context.Context, request *logpb.DescribeRequest) (*logpb.DescribeResponse, error) {
+	return localHolder{h.service}.DescribeStream(ctx, request)
+}
+
+func (h holderServer) RetainSegment(ctx context.Context, request *logpb.RetainRequest) (*logpb.RetainResponse, error) {
+	return localHolder{h.service}.RetainSegment(ctx, request)
+}
+
+// getGrantDeadline leaves the caller time to receive and forward a segment. An overloaded queue grants
+// each read at the last moment, so all of its link time would otherwise go to reads that time out.
+func getGrantDeadline(ctx context.Context) time.Time {
+	deadline, found := ctx.Deadline()
+	if !found {
+		deadline = time.Now().Add(readTimeout)
+	}
+	return deadline.Add(-forwardTime)
+}
+
+func (h holderServer) ReadSegment(ctx context.Context, request *logpb.ReadRequest) (*logpb.ReadResponse, error) {
+	s := h.service
+	response := s.lookUpSegment(request)
+	switch size := int(response.Segment.GetSize()); {
+	case size == 0:
+	case s.options.MayBeTakenDown != nil && s.options.MayBeTakenDown(request.Number): // A caller with an empty disk awaits no former server.
+		return nil, fmt.Errorf("server %s is recovering, and cannot tell whether segment %d of stream %q is taken down", s.options.Self.ID, request.Number, request.Stream)
+	case request.LowPriority:
+		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, getGrantDeadline(ctx)); err != nil {
+			return nil, err
+		}
+	default:
+		s.options.Egress.ChargeBytes(size)
+	}
+	return s.attachLease(request.Stream, s.attachBody(ctx, request, response)), nil
+}

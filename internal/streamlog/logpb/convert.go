@@ -1,0 +1,93 @@
+// Package logpb defines the messages that servers exchange for ingest.
+package logpb
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/segment/segmentpb"
+)
+
+// EncodeSegment returns the wire form of record.
+func EncodeSegment(record metadata.SegmentRecord) *Segment {
+	return &Segment{
+		Epoch:              record.Epoch,
+		Number:             record.Number,
+		PreviousNumber:     record.PreviousNumber,
+		Discontinuity:      record.Discontinuity,
+		DiscontinuityCount: record.DiscontinuityCount,
+		DurationNanos:      int64(record.Duration),
+		ContentType:        record.ContentType,
+		Size:               int64(record.Size),
+		Digest:             record.Digest[:],
+		BroadcastId:        record.BroadcastID,
+		Index:              record.Index,
+		RequestId:          record.RequestID,
+		Timeline:           segmentpb.EncodeTimeline(record.Timeline),
+	}
+}
+
+// DecodeSegment is the inverse of EncodeSegment. A nil message gives a record with Number 0.
+func DecodeSegment(message *Segment) metadata.SegmentRecord {
+	record := metadata.SegmentRecord{
+		Info: segment.Info{
+			Number:             message.GetNumber(),
+			PreviousNumber:     message.GetPreviousNumber(),
+			Discontinuity:      message.GetDiscontinuity(),
+			DiscontinuityCount: message.GetDiscontinuityCount(),
+			Duration:           time.Duration(message.GetDurationNanos()),
+			ContentType:        message.GetContentType(),
+			Size:               int(message.GetSize()),
+			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
+		},
+		Epoch:       message.GetEpoch(),
+		BroadcastID: message.GetBroadcastId(),
+		Index:       message.GetIndex(),
+		RequestID:   message.GetRequestId(),
+	}
+	copy(record.Digest[:], message.GetDigest())
+	return record
+}
+
+// EncodeCheckpoint returns the stored form of checkpoint.
+func EncodeCheckpoint(checkpoint metadata.Checkpoint) *Checkpoint {
+	return &Checkpoint{WriterId: checkpoint.Writer.ID, NumberFloor: checkpoint.Writer.NumberFloor, Revision: checkpoint.Revision}
+}
+
+// DecodeCheckpoint is the inverse of EncodeCheckpoint. A nil message gives the zero Checkpoint.
+func DecodeCheckpoint(message *Checkpoint) metadata.Checkpoint {
+	return metadata.Checkpoint{Writer: metadata.Writer{ID: message.GetWriterId(), NumberFloor: message.GetNumberFloor()}, Revision: message.GetRevision()}
+}
+
+// EncodeRoute returns the servers that record names.
+func EncodeRoute(record metadata.StreamRecord) *Route {
+	route := &Route{Epoch: record.Epoch}
+	if !record.Retired {
+		route.Owner, route.Backup = string(record.Owner.ID), string(record.Backup.ID)
+		for _, id := range record.FormerHolders {
+			route.FormerHolders = append(route.FormerHolders, string(id))
+		}
+	}
+	return route
+}
+
+// EncodeProblem returns the wire form of problem, or nil for nil.
+func EncodeProblem(problem *api.Problem) *Problem {
+	if problem == nil {
+		return nil
+	}
+	return &Problem{
+		Status:          int32(problem.Status),
+		Type:            string(problem.Type),
+		Detail:          problem.Detail,
+		RetryAfterNanos: int64(problem.RetryAfter),
+	}
+}
+
+// DecodeProblem is the inverse of EncodeProblem for a message that is not nil.
+func DecodeProblem(message *Problem) *api.Problem {
+	return api.NewProblem(int(message.Status), api.ProblemType(message.Type), "%s", message.Detail).
+		WithRetryAfter(time.Duration(message.RetryAfterNanos))
+}

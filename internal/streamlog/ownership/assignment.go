@@ -1,0 +1,138 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+)
+
+const (
+	// An owner has one observer in each of observerRegionCount regions: its own and the nearest.
+	observerRegionCount = 4
+	// A query covers more regions and servers, because others may have returned since the assignment.
+	queriedRegionCount      = 6
+	queriedServersPerRegion = 3
+	// An observer keeps the newest maxObservedEpochs of each of maxObservedStreams, so no stream displaces another.
+	maxObservedStreams = 65_536
+	maxObservedEpochs  = 8
+	// assignmentLifetime covers a jump that is late by a whole window, and its unresolved range.
+	assignmentLifetime = 2 * Retention
+)
+
+// assignment is the newest number of one epoch that an observer knows, with the upload that it
+// was assigned to. That upload may be unsaved, but the number can have no other content, and all
+// lower numbers of the epoch are saved.
+type assignment struct {
+	metadata.SegmentRecord
+	expiresAt time.Time
+}
+
+// observerCache holds the results of listObservers for all rosters of one epoch, up to roster. An observer
+// stays one, because the query after a jump may use any of those rosters.
+type observerCache struct {
+	roster *cluster.Roster
+	ids    []cluster.NodeID
+}
+
+// listObservers returns serversPerRegion running servers in each of the regionCount regions nearest
+// to ownerID. A change of the roster keeps the relative order of the other servers.
+func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, regionCount, serversPerRegion int) []cluster.NodeID {
+	owner, _ := roster.GetMember(ownerID)
+	backup, _ := roster.GetMember(backupID)
+	owner.ID = ownerID // A removed owner still determines the order.
+	var ids []cluster.NodeID
+	for _, region := range append([]string{owner.Region}, roster.ListNearestRegions(owner.Region)...) {
+		ranking := rankBystanders(roster, region, owner, backup)
+		for _, member := range ranking[:min(len(ranking), serversPerRegion)] {
+			ids = append(ids, member.ID)
+		}
+		if regionCount -= min(len(ranking), 1); regionCount == 0 {
+			break
+		}
+	}
+	return ids
+}
+
+// rankBystanders returns the running servers of region other than the holders. Those that are draining
+// or in a holder's failure domain come last.
+func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster.Member) []cluster.Member {
+	holderDomains := []string{owner.GetFailureDomain(), backup.GetFailureDomain()}
+	var preferred, others []cluster.Member
+	for _, member := range cluster.RankMembers(string(owner.ID), roster.ListMembers(cluster.RoleServer, region)) {
+		switch {
+		case !member.Live || member.ID == owner.ID || member.ID == backup.ID:
+		case member.Draining || slices.Contains(holderDomains, member.GetFailureDomain()):
+			others = append(others, member)
+		default:
+			preferred = append(preferred, member)
+		}
+	}
+	return append(preferred, others...)
+}
+
+// announceAssignment sends record to the observers. No save waits for them.
+func (s *stream) announceAssignment(record metadata.SegmentRecord) {
+	if roster := s.node.membership.GetRoster(); roster != s.observers.roster {
+		ids := append(s.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
+		slices.Sort(ids)
+		s.observers = observerCache{roster, slices.Compact(ids)}
+	}
+	for _, id := range s.observers.ids {
+		s.node.sendAssignment(id, s.name, record)
+	}
+}
+
+func (n *Node) sendAssignment(to cluster.NodeID, stream string, record metadata.SegmentRecord) {
+	assigned := &logpb.Assignment{Segment: logpb.EncodeSegment(record)}
+	n.sendMessage(to, &logpb.Message{Stream: stream, Kind: &logpb.Message_Assignment{Assignment: assigned}}, nil)
+}
+
+// handleAssignment records the announcement of an owner, or an observer's answer to a query.
+func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
+	known := n.assignments[stream]
+	if record.Number <= n.getAssignment(stream, record.Epoch).Number || (known == nil && len(n.assignments) >= maxObservedStreams) {
+		return
+	}
+	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == record.Epoch })
+	known = append(known, assignment{record, n.now.Add(assignmentLifetime)})
+	n.assignments[stream] = slices.Delete(known, 0, max(len(known)-maxObservedEpochs, 0))
+}
+
+// queryObservers asks for the newest assignment of the epoch of the unresolved range r.
+func (s *stream) queryObservers(r metadata.EpochRange) {
+	for _, id := range listObservers(s.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
+		s.sendMessage(id, &logpb.Message{Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}}}, nil)
+	}
+}
+
+func (n *Node) handleAssignmentQuery(from cluster.NodeID, stream string, query *logpb.AssignmentQuery) {
+	if known := n.getAssignment(stream, query.Epoch); known.Number > 0 {
+		n.sendAssignment(from, stream, known)
+	}
+}
+
+// getAssignment returns the newest known assignment of epoch, or the zero record.
+func (n *Node) getAssignment(stream string, epoch uint64) metadata.SegmentRecord {
+	for _, known := range n.assignments[stream] {
+		if known.Epoch == epoch {
+			return known.SegmentRecord
+		}
+	}
+	return metadata.SegmentRecord{}
+}
+
+func (n *Node) expireAssignments() {
+	if n.now.Sub(n.assignmentsScannedAt) < expiryScanInterval {
+		return
+	}
+	n.assignmentsScannedAt = n.now
+	n.expireBallots()
+	for stream, known := range n.assignments {
+		if n.assignments[stream] = slices.DeleteFunc(known, func(a assignment) bool { return n.now.After(a.expiresAt) }); len(n.assignments[stream]) == 0 {
+			delete(n.assignments, stream)
+		}
+	}
+}

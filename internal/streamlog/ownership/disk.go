@@ -1,0 +1,187 @@
+package ownership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+)
+
+// diskHealth tracks failed writes, and slow reads and writes.
+type diskHealth struct {
+	writes  map[segmentlog.Key]time.Time // Start times of the writes in flight.
+	stalled bool
+	// stalledReadCount is the number of reads in flight that have taken ReadStallTimeout.
+	stalledReadCount int
+	backoff          time.Duration
+	backoffUntil     time.Time
+	// slowUntil ends the attempt to hand all streams over because their writes are slower than real time.
+	slowUntil time.Time
+	faults    diskFaults
+}
+
+func (d *diskHealth) isHealthy(now time.Time) bool {
+	return !d.stalled && !now.Before(d.backoffUntil) && !now.Before(d.slowUntil)
+}
+
+func (d *diskHealth) checkWrites(now time.Time) {
+	d.stalled = d.stalledReadCount > 0
+	for _, startedAt := range d.writes {
+		d.stalled = d.stalled || now.Sub(startedAt) > writeTimeout
+	}
+}
+
+// ReadStallTimeout is the duration of one disk read that makes a server hand its streams over.
+const ReadStallTimeout = writeTimeout
+
+// CountStalledReads adds delta to the number of reads in flight that have taken ReadStallTimeout.
+func (n *Node) CountStalledReads(delta int) { n.disk.stalledReadCount += delta }
+
+func (d *diskHealth) recordFailure(now time.Time, cause error) {
+	d.faults.writeFault = describeWriteError(cause)
+	if now.Before(d.backoffUntil) {
+		return
+	}
+	if now.Sub(d.backoffUntil) > maxDiskBackoff {
+		d.backoff = 0
+	}
+	d.backoff = min(max(2*d.backoff, minDiskBackoff), maxDiskBackoff)
+	d.backoffUntil = now.Add(d.backoff)
+}
+
+// storeEntry starts the write of added, unless the window has an entry with its key that needs no body.
+func (s *stream) storeEntry(added *entry, body []byte) {
+	switch existing := s.window.entries[added.getKey()]; {
+	case !existing.needsBody():
+		return
+	case existing != nil:
+		added = existing
+	default:
+		s.window.addEntry(added)
+	}
+	added.isWriting = true
+	s.writeEntry(s.getLogKey(added.getKey()), added, body)
+}
+
+func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
+	header, err := proto.Marshal(&logpb.StoredSegment{
+		Segment: logpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint()),
+		HolderEpoch: max(added.holderEpoch, s.record.Epoch),
+	})
+	if err != nil {
+		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))
+	}
+	s.node.disk.writes[key] = s.node.now
+	s.node.disk.faults.latestBodyBytes = cmp.Or(len(body), s.node.disk.faults.latestBodyBytes)
+	s.node.effects.WriteEntry(segmentlog.Entry{Key: key, Metadata: header, Body: body})
+}
+
+// HandleWriteResult completes Effects.WriteEntry.
+func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
+	n.beginEvent(now)
+	s := n.streamsByName[key.Stream]
+	if key.Epoch == receiptEpoch || s.pending != nil && s.pending.Number == key.Number {
+		s.appendLag.writeTime += now.Sub(n.disk.writes[key])
+	}
+	delete(n.disk.writes, key)
+	if err != nil {
+		n.disk.recordFailure(now, err)
+	}
+	if key.Epoch == receiptEpoch {
+		s.handleReceiptResult(key, err)
+		n.endEvent(s)
+		return
+	}
+	written := s.window.entries[entryKey{key.Epoch, key.Number}]
+	if written.isWriting = false; err == nil {
+		written.readFailure, written.isUnsynced = readFailureNone, false
+		s.window.markDurable(written)
+	} else {
+		s.replaceEntry(written)
+	}
+	if written.durable {
+		s.reconcileEntry(written)
+	} else {
+		delete(n.retainedEntries, streamNumber{s.name, written.Number})
+		s.deleteEntry(written)
+	}
+	n.endEvent(s)
+}
+
+// HandleRecordWriteFailure reports that a write of ListHeldStreams has failed or stalled.
+func (n *Node) HandleRecordWriteFailure(now time.Time, cause error) {
+	n.beginEvent(now)
+	n.disk.recordFailure(now, cause)
+}
+
+type readFailure uint8
+
+const (
+	readFailureNone readFailure = iota
+	readFailureIO
+	readFailureDamage
+)
+
+// HandleDamage reports that the entry with key has failed its checksum, or is not in the log.
+func (n *Node) HandleDamage(now time.Time, key segmentlog.Key) {
+	n.recordRead(now, key, readFailureDamage)
+}
+
+// HandleEntryRead reports the outcome of a read of the log.
+func (n *Node) HandleEntryRead(now time.Time, key segmentlog.Key, err error) {
+	switch {
+	case err == nil:
+		n.recordRead(now, key, readFailureNone)
+	case errors.Is(err, segmentlog.ErrCorrupt), errors.Is(err, segmentlog.ErrNotFound):
+		n.HandleDamage(now, key)
+	default:
+		n.disk.faults.readFault = diskReport{"fails reads" + formatErrno(err), now}
+		n.recordRead(now, key, readFailureIO)
+	}
+}
+
+// recordRead never deletes an entry: it may be the only copy, and the next read may succeed.
+func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure) {
+	n.beginEvent(now)
+	s := n.streamsByName[key.Stream]
+	if s == nil || !s.window.isDurable(entryKey{key.Epoch, key.Number}) {
+		if retained := n.retainedEntries[streamNumber{key.Stream, key.Number}]; retained != nil && retained.durable && retained.Epoch == key.Epoch {
+			retained.readFailure = failure // Another server then sends its copy.
+		}
+		return
+	}
+	read := s.window.entries[entryKey{key.Epoch, key.Number}]
+	if read.readFailure == failure {
+		return
+	}
+	if read.readFailure == readFailureNone {
+		s.replaceEntry(read)
+	}
+	read.readFailure = failure
+	n.endEvent(s)
+}
+
+// replaceEntry makes a holder fetch an entry that no longer counts as a copy.
+func (s *stream) replaceEntry(lost *entry) {
+	s.repair.outdated = true
+	// The entry may reappear after a restart, so this epoch must not assign its number again.
+	if s.pending != nil && s.pending.getKey() == lost.getKey() {
+		s.sealEpoch(ReasonHandover)
+	}
+}
+
+func (s *stream) deleteEntry(deleted *entry) {
+	s.window.removeEntry(deleted)
+	if s.node.retainedEntries[streamNumber{s.name, deleted.Number}] != deleted {
+		s.node.deleteFromLog(s.name, deleted)
+	}
+}
+
+func (s *stream) getLogKey(key entryKey) segmentlog.Key {
+	return segmentlog.Key{Stream: s.name, Epoch: key.epoch, Number: key.number}
+}

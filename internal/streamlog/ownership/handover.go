@@ -1,0 +1,84 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+)
+
+// Handover is what other servers must store of one stream before this server may leave.
+type Handover struct {
+	Stream string
+	// Route names those servers. It is nil while the stream depends on this server whatever they store.
+	Route *logpb.Route
+	// Numbers are the saved segments that this server stores.
+	Numbers []uint64
+	// IsUnrecorded is true if Numbers are from ListUnrecorded. Those go to the servers of RankRetainers, and Route is nil.
+	IsUnrecorded bool
+}
+
+// IsStoredBy reports whether holder, which may be nil, describes a holder of h.Route or a later epoch that has each of
+// h.Numbers, unless it has expired there. A segment that no server has must not block a drain. Nor must a seal, because among
+// many streams some holders are always changing their epoch.
+func (h Handover) IsStoredBy(holder *logpb.DescribeResponse) bool {
+	if (!holder.GetIsHolder() && !holder.GetCurrent()) || holder.Route.GetEpoch() < h.Route.Epoch {
+		return false
+	}
+	stored := make(map[uint64]bool, len(holder.Segments))
+	for _, described := range holder.Segments {
+		stored[described.Number] = true
+	}
+	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Numbers, func(number uint64) bool { return !stored[number] })
+}
+
+// ListHandovers returns the streams that a drain must wait for. isRemoved reports whether a takedown has removed a segment.
+func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number uint64) bool) []Handover {
+	n.beginEvent(now)
+	var handovers []Handover
+	for _, s := range n.streams {
+		hasSegments := false
+		for key := range s.window.entries { // A restart finds removed entries in the log.
+			if hasSegments = !isRemoved(s.name, key.number); hasSegments {
+				break
+			}
+		}
+		switch {
+		case s.dependsOnThisServer(hasSegments):
+			handovers = append(handovers, Handover{Stream: s.name})
+		case hasSegments && !s.isVacant():
+			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byNumber))})
+		}
+	}
+	for name, records := range n.ListUnrecorded(isRemoved) {
+		handover := Handover{Stream: name, IsUnrecorded: true}
+		for _, record := range records {
+			handover.Numbers = append(handover.Numbers, record.Number)
+		}
+		handovers = append(handovers, handover)
+	}
+	return handovers
+}
+
+// dependsOnThisServer reports whether this server is a holder, has agreed to become one, or may store
+// segments that the holders do not know to be saved. hasSegments is true if it has an entry that no takedown has removed.
+func (s *stream) dependsOnThisServer(hasSegments bool) bool {
+	self := s.node.self.ID
+	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.awaitEpochUntil) {
+		return true
+	}
+	if !hasSegments {
+		return false
+	}
+	_, isWitness := s.findUnresolvedRange(func(r metadata.EpochRange) bool {
+		for key := range s.window.entries {
+			if key.epoch == r.Epoch && key.number >= r.First {
+				return true
+			}
+		}
+		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+	})
+	return !s.access.known || isWitness || !s.isVacant() && s.isNamedIn(s.record)
+}

@@ -1,0 +1,240 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// peer is a server that this server pings: a partner in some stream, a former partner during a repair, a source of repair, or a voter.
+type peer struct {
+	nextPingAt time.Time
+	lastPingAt time.Time
+	// answeredPingAt is the send time of the newest answered ping.
+	answeredPingAt time.Time
+	roundTrip      decayingMax
+	// baseRoundTrip is the latest round trip, or the shortest during a repair from this peer, which may congest the path.
+	baseRoundTrip time.Duration
+	fetchedAt     time.Time // The last answer to a repair fetch.
+	repairRates   repairRates
+	bodySentAt    time.Time // The last segment that this server sent on the connection for saves.
+	disconnected  bool
+	// pendingFetchBytes has the estimated size of the answers that each repair connection owes. A fetch uses the
+	// connection with the least, so all pass TCP's slow start together, and a slow one gets fewer fetches.
+	pendingFetchBytes [RepairConnectionCount]int64
+}
+
+func (n *Node) openPeer(id cluster.NodeID) *peer {
+	if n.peers[id] == nil {
+		n.peers[id] = &peer{}
+	}
+	return n.peers[id]
+}
+
+// isSuspected reports whether server id has recently left pings unanswered.
+func (n *Node) isSuspected(id cluster.NodeID) bool {
+	p := n.peers[id]
+	return p != nil && (p.disconnected || (!p.answeredPingAt.IsZero() && p.lastPingAt.Sub(p.answeredPingAt) >= silenceTimeout))
+}
+
+// getSilenceTimeout returns the timeout for server id, damped by recent round trips and by recent stalls of this process.
+func (n *Node) getSilenceTimeout(id cluster.NodeID) time.Duration {
+	return silenceTimeout + min(n.openPeer(id).roundTrip.getValue(n.now)+n.stall.getValue(n.now), maxDamping)
+}
+
+// sendPings sends one ping for all streams that this server shares with a partner.
+func (n *Node) sendPings() {
+	pings := make(map[cluster.NodeID]*logpb.Ping)
+	openPing := func(id cluster.NodeID) *logpb.Ping {
+		if pings[id] == nil && !n.now.Before(n.openPeer(id).nextPingAt) {
+			pings[id] = &logpb.Ping{BootId: uint64(n.self.BootID), SentNanos: int64(n.now.Sub(n.startedAt))}
+		}
+		return pings[id]
+	}
+	for _, s := range n.streams {
+		if s.role == roleNone {
+			continue
+		}
+		ids := []cluster.NodeID{s.getPartner().ID}
+		if former := s.repair.loss.formerPartner.ID; former != "" && former != ids[0] {
+			ids = append(ids, former)
+		}
+		for _, id := range ids {
+			if ping := openPing(id); ping != nil {
+				ping.Streams = append(ping.Streams, &logpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+			}
+		}
+		if !s.needsVotes() {
+			continue
+		}
+		for _, voter := range s.record.Voters {
+			if ping := openPing(voter.ID); ping != nil {
+				ping.VoteRequests = append(ping.VoteRequests, &logpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+			}
+		}
+	}
+	for id, p := range n.peers {
+		if p.repairRates.neededBps > 0 { // Measures baseRoundTrip.
+			openPing(id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(pings)) {
+		p := n.peers[id]
+		if n.now.Sub(p.lastPingAt) > silenceTimeout {
+			p.answeredPingAt = time.Time{}
+		}
+		// Half a tick keeps timer jitter from postponing the ping by a whole tick.
+		p.lastPingAt, p.nextPingAt = n.now, n.now.Add(pingInterval-TickInterval/2)
+		n.sendMessage(id, &logpb.Message{Kind: &logpb.Message_Ping{Ping: pings[id]}}, nil)
+	}
+	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
+		isInRepair := p.repairRates.neededBps > 0 || p.repairRates.requested.getBps(n.now) > 0 // A former holder pings nobody.
+		return !isInRepair && slices.Max(p.pendingFetchBytes[:]) == 0 && n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
+	})
+}
+
+func (n *Node) handlePing(from cluster.NodeID, ping *logpb.Ping) {
+	pong := &logpb.Pong{PingBootId: ping.BootId, PingSentNanos: ping.SentNanos, BootId: uint64(n.self.BootID)}
+	for _, asked := range ping.Streams {
+		s := n.openStream(asked.Stream)
+		status := &logpb.StreamStatus{Stream: asked.Stream, Epoch: asked.Epoch}
+		switch {
+		case asked.Epoch > s.record.Epoch:
+			s.scheduleRead(TickInterval) // The activation is late or lost.
+		case asked.Epoch < s.record.Epoch:
+			status.State = logpb.EpochState_EPOCH_STATE_SUPERSEDED
+		case s.isOpen():
+			status.State = logpb.EpochState_EPOCH_STATE_OPEN
+			status.SavedNumber, status.ExpiredThrough, status.Verified = s.confirmTail(), s.window.expiredThrough, s.isVerified()
+			status.NeedsSuccessor = s.role == roleOwner && s.transition != nil && !n.hasLease()
+			status.Revision = s.record.Revision
+			s.describeRepair(status)
+		case s.role != roleNone:
+			status.State, status.ExpiredThrough = logpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
+		}
+		status.HasFailedCopy = n.findHeldStream(asked.Stream, asked.Epoch) == nil && s.hasFailedCopy()
+		pong.Streams = append(pong.Streams, status)
+	}
+	for _, request := range ping.VoteRequests {
+		pong.Votes = append(pong.Votes, n.voteForPair(request))
+	}
+	n.sendMessage(from, &logpb.Message{Kind: &logpb.Message_Pong{Pong: pong}}, nil)
+}
+
+func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
+	if cluster.BootID(pong.PingBootId) != n.self.BootID {
+		return
+	}
+	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
+	sender, p := metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, n.openPeer(from)
+	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
+	roundTrip := n.now.Sub(sentAt)
+	p.roundTrip.observeDelay(n.now, roundTrip)
+	if p.repairRates.neededBps == 0 || p.baseRoundTrip == 0 || roundTrip < p.baseRoundTrip {
+		p.baseRoundTrip = roundTrip
+	}
+	for _, vote := range pong.Votes {
+		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
+			s.handlePairVote(sender, vote, sentAt)
+		}
+	}
+	for _, status := range pong.Streams {
+		s := n.findHeldStream(status.Stream, status.Epoch)
+		if s == nil {
+			continue
+		}
+		switch partner := s.getPartner(); {
+		case sender.ID != partner.ID:
+			s.handleFormerStatus(sender, status, sentAt)
+		case sender != partner:
+			s.partnerRestarted = true
+		default:
+			s.handleStatus(status, sentAt)
+		}
+		s.advanceState()
+	}
+}
+
+// findHeldStream returns nil unless this server is a holder of epoch.
+func (n *Node) findHeldStream(name string, epoch uint64) *stream {
+	if s := n.streamsByName[name]; s != nil && s.role != roleNone && s.record.Epoch == epoch {
+		return s
+	}
+	return nil
+}
+
+func (s *stream) handleStatus(status *logpb.StreamStatus, sentAt time.Time) {
+	now := s.node.now
+	if s.role == roleBackup {
+		s.expireThrough(status.ExpiredThrough)
+	}
+	switch status.State {
+	case logpb.EpochState_EPOCH_STATE_OPEN:
+		// A round trip above the lifetime of a confirmation is as useless as silence.
+		if now.Sub(sentAt) <= confirmationLifetime {
+			s.silentSince = now
+		}
+		s.partnerNeedsSuccessor = status.NeedsSuccessor
+		s.handlePartnerSavedNumber(status.SavedNumber)
+		s.handlePartnerRevision(status.Revision)
+		s.handleRepairStatus(status)
+		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
+		if status.Verified {
+			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
+		}
+		if s.role == roleOwner && s.pending != nil && s.pending.Number == status.SavedNumber {
+			s.commitPending()
+		}
+		s.proveByPartner(sentAt)
+	case logpb.EpochState_EPOCH_STATE_SEALED:
+		if !s.partnerSealed {
+			s.partnerSealed, s.silentSince = true, now.Add(partnerGrace)
+		}
+	case logpb.EpochState_EPOCH_STATE_SUPERSEDED:
+		s.requestRead()
+	}
+}
+
+// HandleDisconnect reports that messages to and from server id may be lost. A closed heartbeat
+// connection shortens the timeout of id, because a crashed process closes its connections.
+func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bool) {
+	n.beginEvent(now)
+	p := n.peers[id]
+	if p == nil || (isHeartbeat && p.disconnected) {
+		return
+	}
+	if isHeartbeat {
+		p.disconnected, p.nextPingAt = true, now
+	}
+	for _, s := range n.streams {
+		switch {
+		case s.role == roleNone || s.getPartner().ID != id:
+		case isHeartbeat:
+			s.silentSince = timing.GetEarlier(s.silentSince, now.Add(reconnectGrace-silenceTimeout))
+		case s.pending != nil:
+			s.pending.retryAt = timing.GetEarlier(s.pending.retryAt, now.Add(reconnectGrace))
+		}
+	}
+}
+
+// hasPartnerFailed reports whether the partner of a holder must be replaced.
+func (s *stream) hasPartnerFailed() bool {
+	now := s.node.now
+	isOverdue := s.isAppendOverdue() || now.Before(s.appendLag.replaceUntil) || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+	return s.partnerRestarted || (isOverdue && !s.mayPartnerBeSlow())
+}
+
+func (s *stream) isAppendOverdue() bool {
+	return s.role == roleOwner && s.pending != nil && s.pending.replicating && s.node.now.After(s.pending.timeoutAt)
+}
+
+// retainSegment restarts the retention of number on both holders.
+func (s *stream) retainSegment(number uint64) {
+	s.window.extendRetention(s.node.now, number)
+	s.sendMessage(s.record.Backup.ID, &logpb.Message{Kind: &logpb.Message_Retain{Retain: &logpb.Retain{Number: number}}}, nil)
+}

@@ -1,0 +1,116 @@
+package ownership_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var runMutations = flag.Bool("mutations", false, "check that the simulation finds the bug when a safety rule is removed")
+
+// mutation removes one safety rule from the production code.
+type mutation struct {
+	rule, file, original, replacement string
+	// violation matches the reports that prove the bug.
+	violation string
+}
+
+func listMutations() []mutation {
+	const anySafetyViolation = "two contents|two numbers|false proof|false absence|false rejection|early expiry"
+	return []mutation{
+		{"seal before the swap", "transition.go", "\t\ts.sealEpoch(reason)\n\t}\n", "\t}\n", anySafetyViolation},
+		{"keep the unacknowledged tail", "transition.go", "s.pending != nil && s.pending.replicating", "false", anySafetyViolation},
+		{"copy the tail before the swap", "transition.go", "s.selectHolders(tail)", "s.selectHolders(nil)", "not saved twice|not repaired"},
+		{"copy the tail to a restarted holder that lacks it", "recovery.go", " && report.storedKey == tail.getKey()", "", "not saved twice|not repaired"},
+		{"write on the owner first", "save.go", "!s.window.isDurable(pending.getKey())",
+			"(s.role == roleBackup && !s.window.isDurable(pending.getKey()))", "not saved twice"},
+		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
+		{"never trust one restarted holder", "recovery.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn)",
+			"owner != nil || backup != nil", anySafetyViolation},
+		{"jump above the ceiling", "transition.go", "next.FirstNumber = previous.Ceiling + 1", "", anySafetyViolation},
+		{"continue above the ceiling when no holder testifies", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
+			"if reason != ReasonJump { next.FirstNumber = previous.Ceiling + 1 }", anySafetyViolation},
+		{"continue above the ceiling after a restart", "transition.go", "next.FirstNumber = previous.Ceiling + 1",
+			"if reason == ReasonJump { next.FirstNumber = previous.Ceiling + 1 }", anySafetyViolation},
+		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
+		{"no proofs while isolated", "isolation.go", "return s.isVerified() ||", "return true ||", "false proof|false absence"},
+		{"jump only with a quorum of votes", "recovery.go", " || !s.collectStopEvidence().ProvesStop(s.record)", "", "two owners"},
+		{"never jump for one restarted holder alone", "stopproof.go", "len(e.listUnknownHolders(record)) == 0", "len(e.listUnknownHolders(record)) < 2", "two owners"},
+		{"discount the vote of one restarted voter", "stopproof.go", "duplicateCount = 1", "duplicateCount = 0", "two owners"},
+		{"discount a voter that has restarted with a holder's failure domain", "stopproof.go", " || e.RestartedHolders[record.ColocatedVoters[voterID]]", "", "two owners"},
+		{"name one voter of each failure domain", "voters.go", "case isDomainUsed[domain]:", "case false:", "two owners"},
+		{"verify a removal in the swap", "transition.go", "next.RemovedHolders = s.collectStopEvidence().RemovedHolders", "", "two owners"},
+		{"intersect the two quorums", "votes.go", "record.JumpQuorum + 1", "record.JumpQuorum", "two owners"},
+		{"never vote for the pair after a jump", "votes.go", "request.Epoch > cast.closedEpoch", "true", "two owners"},
+		{"vote for a jump only after the pair's votes expire", "votes.go", "timing.GetLater(cast.pairVoteAt, n.startedAt)", "n.startedAt", "two owners"},
+		{"no vote of a restarted voter for the pair", "votes.go", "slices.Index(s.record.Voters, voter)",
+			"slices.IndexFunc(s.record.Voters, func(named metadata.Holder) bool { return named.ID == voter.ID })", "two owners"},
+		{"jump only while both leases are expired", "transition.go", "[]metadata.Holder{previous.Owner, previous.Backup}", "[]metadata.Holder{}", "two owners"},
+		{"keep the previous voters until both holders know the next", "voters.go", "s.partnerRevision >= next.Revision", "true", "two owners"},
+		{"date a proof before the append", "save.go", "validAt = timing.GetEarlier(validAt, s.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
+		{"no 409 for an unresolved range", "interruption.go", "if isUnresolved || (", "if (isUnresolved && false) || (", "false rejection"},
+		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},
+		{"copy a witness's tail before the swap", "transition.go", "return s.resolution.tail", "return nil", "not saved twice"},
+		{"restore only the assigned bytes", "unresolved.go", " && record.Digest == request.Digest", "", "two contents"},
+		{"restore only an unresolved number", "unresolved.go", "assigned.Number < r.First || ", "", "overlapping ranges"},
+		{"date an activation before its swap", "prepare.go", "s.node.startedAt.Add(time.Duration(activate.PreparedNanos))", "s.node.now", "two owners"},
+		{"ask the observers", "unresolved.go", "s.queryObservers(r)", "", "no progress|record = "},
+		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
+		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
+		{"continue a restored record above the floor", "transition.go", "max(next.FirstNumber, floor+1)", "next.FirstNumber", "two contents"},
+		{"restore only a saved tail of an earlier generation", "window.go", " && (e.saved || e.Number > s.node.numberFloor)", "", "two contents"},
+		{"repair the segments that a restored record lacks", "retained.go", "!n.CanRetain() ||", "true ||", "not repaired"},
+		{"repair the window", "repair.go", "false, s.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
+	}
+}
+
+func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
+	for _, m := range listMutations() {
+		t.Run(m.rule, func(t *testing.T) {
+			source, err := os.ReadFile(m.file)
+			if count := strings.Count(string(source), m.original); err != nil || count != 1 {
+				t.Fatalf("%s contains %q %d times (%v), expected once", m.file, m.original, count, err)
+			}
+			if !*runMutations {
+				t.Skip("-mutations compiles and simulates the mutated code")
+			}
+			t.Parallel()
+			var output []byte
+			for _, scheduleCount := range []int{20, 200, 1500, 5000} { // Most mutants fail early, but only in one kind of schedule.
+				output = simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1), m.violation, scheduleCount)
+				if report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output); report != nil {
+					t.Logf("%s; %s", report, regexp.MustCompile(`-seed=\d+`).Find(output))
+					return
+				}
+			}
+			t.Fatalf("the simulation reported no violation that matches %q:\n%s", m.violation, output)
+		})
+	}
+}
+
+// simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of file, and
+// returns the output. A mutant may also break other rules, so the run continues until a report
+// matches violation.
+func simulateMutant(t *testing.T, file, source, violation string, scheduleCount int) []byte {
+	directory := t.TempDir()
+	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutantPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, data := range map[string][]byte{mutantPath: []byte(source), overlayPath: overlay} {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "Schedules|AfterAJump", "-failfast", ".",
+		fmt.Sprint("-schedules=", scheduleCount), "-violation=^("+violation+")")
+	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
+	return output
+}

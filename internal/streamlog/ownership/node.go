@@ -1,0 +1,271 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+)
+
+// Membership is the non-blocking view of the metadata store.
+type Membership interface {
+	cluster.RosterSource
+	// GetLastContact returns when this process sent the last confirmed renewal of its lease, which lasts at least jumpDelay.
+	GetLastContact() time.Time
+}
+
+// Options configures a Node.
+type Options struct {
+	Self       metadata.Holder
+	Membership Membership
+	Effects    Effects
+	Random     *rand.Rand
+	// Entries are the contents of the segment log at process start, ascending by key.
+	Entries []segmentlog.Entry
+	// MayLackEntries is true if damage may have hidden entries of the log.
+	MayLackEntries bool
+	// HasConfirmedDamage is true if no torn write explains that damage.
+	HasConfirmedDamage bool
+	// HeldStreams is a result of ListHeldStreams in the previous process.
+	HeldStreams []HeldStream
+	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
+	MaxBitrateBps int64
+}
+
+// Node is the ingest state of one server process. It is not safe for concurrent use. The now
+// parameters of its methods come from one monotonic clock and never decrease.
+type Node struct {
+	self       metadata.Holder
+	membership Membership
+	effects    Effects
+	random     *rand.Rand
+
+	maxBitrateBps                      int64
+	mayLackEntries, hasConfirmedDamage bool
+
+	startedAt time.Time
+	now       time.Time
+	// suspendedTotal is the last argument of HandleResume.
+	suspendedTotal time.Duration
+	// stall is the longest recent time during which this process did not run.
+	stall    decayingMax
+	shortage shortage
+	// saveDelay is the recent peak of the delay that TakeSaveDelayGrowth has reported.
+	saveDelay decayingMax
+
+	streamsByName        map[string]*stream
+	streams              []*stream // Ascending by name.
+	peers                map[cluster.NodeID]*peer
+	assignments          map[string][]assignment // By stream, oldest first.
+	assignmentsScannedAt time.Time
+	backups              backupCache
+	voters               voterCache
+	ballots              map[string]ballot // By stream.
+	loopback             []envelope        // Messages to this server, handled at the end of each event.
+	fetchCount           int               // Repair fetches in flight.
+	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
+	numberFloor     uint64
+	retainedEntries map[streamNumber]*entry
+	// expectedRepair is the recent peak of the rate that suspected partners will cause.
+	expectedRepair recentRate
+
+	draining  bool
+	disk      diskHealth
+	isolation isolation
+}
+
+type envelope struct {
+	message *logpb.Message
+	payload []byte
+}
+
+// NewNode returns a Node that has no role in any existing epoch.
+func NewNode(now time.Time, options Options) (*Node, error) {
+	n := &Node{
+		self:               options.Self,
+		membership:         options.Membership,
+		effects:            options.Effects,
+		random:             options.Random,
+		maxBitrateBps:      options.MaxBitrateBps,
+		mayLackEntries:     options.MayLackEntries,
+		hasConfirmedDamage: options.HasConfirmedDamage,
+		startedAt:          now,
+		now:                now,
+		streamsByName:      make(map[string]*stream),
+		peers:              make(map[cluster.NodeID]*peer),
+		assignments:        make(map[string][]assignment),
+		retainedEntries:    make(map[streamNumber]*entry),
+		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time)},
+		ballots:            make(map[string]ballot),
+	}
+	var receipts []func()
+	for _, stored := range options.Entries {
+		var header logpb.StoredSegment
+		if err := proto.Unmarshal(stored.Metadata, &header); err != nil {
+			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
+		}
+		if stored.Epoch == receiptEpoch {
+			receipts = append(receipts, func() { n.openStream(stored.Stream).restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number}) })
+			continue
+		}
+		n.openStream(stored.Stream).restoreEntry(&header, stored)
+		n.effects.RequireCheckpoint(logpb.DecodeCheckpoint(header.Checkpoint))
+	}
+	for _, restoreReceipt := range receipts {
+		restoreReceipt()
+	}
+	for _, held := range options.HeldStreams {
+		if s := n.streamsByName[held.Record.Stream]; s != nil {
+			s.restoreHeldStream(held)
+		}
+	}
+	return n, nil
+}
+
+// HandleTick runs the timers.
+func (n *Node) HandleTick(now time.Time) {
+	n.beginEvent(now)
+	if !n.lacksCPU() { // The result of a write may be in the queue too.
+		n.disk.checkWrites(now)
+	}
+	for _, s := range n.streams {
+		s.advanceState()
+	}
+	n.streams = slices.DeleteFunc(n.streams, func(s *stream) bool {
+		idle := s.isIdle()
+		if idle {
+			delete(n.streamsByName, s.name)
+		}
+		return idle
+	})
+	n.updateRepairRates()
+	n.expireAssignments()
+	n.expireRetainedEntries()
+	n.sendPings()
+	n.endEvent(nil)
+}
+
+// StartDrain makes the server hand over every stream and refuse new ones.
+func (n *Node) StartDrain() { n.draining = true }
+
+// HandleMessage processes a message. The Node keeps payload.
+func (n *Node) HandleMessage(now time.Time, from cluster.NodeID, message *logpb.Message, payload []byte) {
+	n.beginEvent(now)
+	n.endEvent(n.dispatchMessage(from, message, payload))
+}
+
+// dispatchMessage returns the stream that must advance, if any.
+func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payload []byte) *stream {
+	if hasDiskReport(message) {
+		n.HandleDiskReport(from, message.DiskFault)
+	}
+	switch kind := message.Kind.(type) {
+	case *logpb.Message_Ping:
+		n.handlePing(from, kind.Ping)
+		return nil
+	case *logpb.Message_Pong:
+		n.handlePong(from, kind.Pong)
+		return nil
+	case *logpb.Message_Assignment:
+		n.handleAssignment(message.Stream, logpb.DecodeSegment(kind.Assignment.Segment))
+		return nil
+	case *logpb.Message_AssignmentQuery:
+		n.handleAssignmentQuery(from, message.Stream, kind.AssignmentQuery)
+		return nil
+	case *logpb.Message_JumpVoteRequest:
+		n.handleJumpVoteRequest(from, message.Stream, kind.JumpVoteRequest)
+		return nil
+	}
+	s := n.openStream(message.Stream)
+	switch kind := message.Kind.(type) {
+	case *logpb.Message_Append:
+		s.handleAppend(logpb.DecodeSegment(kind.Append.Segment), payload)
+	case *logpb.Message_AppendAck:
+		s.handleAppendAck(kind.AppendAck)
+	case *logpb.Message_Retain:
+		s.window.extendRetention(n.now, kind.Retain.Number)
+	case *logpb.Message_Prepare:
+		s.handlePrepare(from, kind.Prepare, payload)
+	case *logpb.Message_Prepared:
+		s.handlePrepared(from, kind.Prepared)
+	case *logpb.Message_Activate:
+		s.handleActivate(kind.Activate)
+	case *logpb.Message_TailQuery:
+		s.handleTailQuery(from, kind.TailQuery)
+	case *logpb.Message_TailReport:
+		s.handleTailReport(from, kind.TailReport, payload)
+	case *logpb.Message_JumpVote:
+		s.handleJumpVote(from, kind.JumpVote)
+	case *logpb.Message_Fetch:
+		s.handleFetch(from, kind.Fetch)
+	case *logpb.Message_Fetched:
+		s.handleFetched(from, kind.Fetched, payload)
+	}
+	return s
+}
+
+// beginEvent sets the time. A stall of this process does not count as the silence of others.
+func (n *Node) beginEvent(now time.Time) {
+	gap := now.Sub(n.now)
+	n.now = now
+	if gap > stallThreshold {
+		stall := gap - TickInterval
+		n.stall.observeDelay(now, stall)
+		for _, s := range n.streams {
+			s.discountStall(stall)
+		}
+	}
+	n.checkIsolation()
+}
+
+// endEvent advances s, if it is not nil, and handles the messages that this server sent to itself.
+func (n *Node) endEvent(s *stream) {
+	for {
+		if s != nil {
+			s.advanceState()
+		}
+		if len(n.loopback) == 0 {
+			n.loopback = nil
+			return
+		}
+		next := n.loopback[0]
+		n.loopback = n.loopback[1:]
+		s = n.dispatchMessage(n.self.ID, next.message, next.payload)
+	}
+}
+
+func (n *Node) sendMessage(to cluster.NodeID, message *logpb.Message, payload []byte) {
+	if hasDiskReport(message) {
+		message.DiskFault = n.disk.getBlockingFault(n.now)
+	}
+	if to == n.self.ID {
+		n.loopback = append(n.loopback, envelope{message, payload})
+		return
+	}
+	n.effects.SendMessage(to, message, payload)
+}
+
+// openStream returns the state of a stream, and creates it if necessary.
+func (n *Node) openStream(name string) *stream {
+	s := n.streamsByName[name]
+	if s == nil {
+		s = newStream(n, name)
+		n.streamsByName[name] = s
+		index, _ := slices.BinarySearchFunc(n.streams, name, func(other *stream, name string) int {
+			return cmp.Compare(other.name, name)
+		})
+		n.streams = slices.Insert(n.streams, index, s)
+	}
+	return s
+}
+
+// canHold reports whether this server may be an owner or a backup.
+func (n *Node) canHold() bool { return !n.draining && n.disk.isHealthy(n.now) }

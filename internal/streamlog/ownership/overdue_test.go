@@ -1,0 +1,120 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+)
+
+// holderFailures interrupt the uploads of a stream for duration.
+var holderFailures = map[string]func(sim *simulation, duration time.Duration){
+	"owner crash": func(sim *simulation, duration time.Duration) {
+		sim.metadataDownUntil = sim.now.Add(duration)
+		sim.listHolders()[0].killProcess(duration)
+	},
+	"backup crash": func(sim *simulation, duration time.Duration) {
+		sim.metadataDownUntil = sim.now.Add(duration)
+		sim.listHolders()[1].killProcess(duration)
+	},
+	"pause of all servers": func(sim *simulation, duration time.Duration) {
+		for _, s := range sim.servers {
+			s.pausedUntil = sim.now.Add(duration)
+		}
+	},
+	"restart": (*simulation).restartHolders,
+	"restore": func(sim *simulation, duration time.Duration) {
+		sim.restoreRecord(sim.record)
+		sim.metadataDownUntil = sim.now.Add(duration)
+	},
+}
+
+func TestFailureDoesNotPostponeTheEndOfAnOverdueBroadcast(t *testing.T) {
+	for name, fail := range holderFailures {
+		t.Run(name, func(t *testing.T) {
+			sim := startIdleBroadcast(t)
+			uploadedAt := sim.now
+			for range 2 {
+				sim.runFor(30 * time.Second)
+				fail(sim, 8*time.Second)
+			}
+			sim.expectEndWithin(t, uploadedAt, 2*time.Second)
+		})
+	}
+}
+
+func TestOverdueBroadcastCanResumeAfterAFailureThatOutlastsItsTimeout(t *testing.T) {
+	for name, fail := range holderFailures {
+		t.Run(name, func(t *testing.T) {
+			sim := startIdleBroadcast(t)
+			sim.runFor(70 * time.Second)
+			fail(sim, 30*time.Second)
+			sim.runFor(37 * time.Second)
+			if outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1))); outcome.Problem != nil || outcome.Number == 0 {
+				t.Errorf("upload 7 s after the failure = %+v, expected a save", outcome)
+			}
+		})
+	}
+}
+
+// jumpPastHolders lets another server close the epoch, while interrupt keeps both holders away.
+func (sim *simulation) jumpPastHolders(t *testing.T, interrupt func(*server)) {
+	t.Helper()
+	jumpCount, survivor := sim.reasonCounts[ownership.ReasonJump], sim.listOtherServers(sim.listHolders()...)[0]
+	for _, holder := range sim.listHolders() {
+		interrupt(holder)
+	}
+	survivor.node.InspectStream(sim.now, streamName)
+	if sim.runFor(20 * time.Second); sim.reasonCounts[ownership.ReasonJump] != jumpCount+1 {
+		t.Fatalf("record = %+v, expected a jump", sim.record)
+	}
+}
+
+func TestWitnessOfAJumpReportsTheIdleTime(t *testing.T) {
+	for name, interrupt := range map[string]func(*server){
+		"crash": func(s *server) { s.killProcess(25 * time.Second) },
+		"pause": func(s *server) { s.pausedUntil = s.sim.now.Add(25 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim := startIdleBroadcast(t)
+			uploadedAt := sim.now
+			sim.runFor(40 * time.Second)
+			sim.jumpPastHolders(t, interrupt)
+			sim.expectEndWithin(t, uploadedAt, 2*time.Second)
+		})
+	}
+}
+
+func TestWitnessOfAJumpDoesNotEndTheNextBroadcast(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.runFor(60 * time.Second)
+	sim.jumpPastHolders(t, func(s *server) { s.killProcess(40 * time.Second) })
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("b", 0)))
+	sim.expectEndWithin(t, sim.now, 2*time.Second)
+}
+
+// The servers see the same if the publisher keeps running and none of its uploads reaches them.
+func TestBroadcastThatIsAbandonedAtAFailureEndsAfterItsTimeout(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.restartHolders(8 * time.Second)
+	sim.runFor(95 * time.Second)
+	sim.requireNoViolation(t)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.record.Live {
+			t.Error("the broadcast is live 95 s after its upload, expected its end")
+		}
+	})
+}
+
+func TestWrongClockOfOneRestartedHolderDoesNotEndABroadcastEarly(t *testing.T) {
+	for holderIndex := range 2 {
+		sim := startIdleBroadcast(t)
+		uploadedAt := sim.now
+		sim.runFor(30 * time.Second)
+		sim.restartHolders(time.Second)
+		held := &sim.listHolders()[holderIndex].heldStreams[0]
+		held.IdleSince = held.IdleSince.Add(-time.Hour)
+		sim.expectEndWithin(t, uploadedAt, 2*time.Second)
+	}
+}

@@ -1,0 +1,166 @@
+package ownership_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+)
+
+const (
+	segmentDuration = 500 * time.Millisecond
+	clientTimeout   = 2 * time.Second
+)
+
+// broadcaster uploads one segment after another. An erratic one also skips indexes, retries old
+// ones, retries with other bytes, and ends or abandons its broadcasts.
+type broadcaster struct {
+	sim       *simulation
+	name      string
+	isErratic bool
+	// A persistent broadcaster repeats an upload after 503 broadcast-interrupted, and deviates less meanwhile.
+	isPersistent bool
+	runCount     int
+	index        uint64
+	variant      int
+	target       *server
+	// side, unless nil, has the only servers that the broadcaster reaches.
+	side []*server
+	// attempt identifies the request that the broadcaster waits for.
+	attempt int
+}
+
+func (sim *simulation) startBroadcaster(index int, isErratic bool) {
+	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer()}
+	sim.broadcasters = append(sim.broadcasters, b)
+	b.scheduleUpload(sim.drawDuration(time.Second))
+}
+
+func (b *broadcaster) drawDeviation(probability float64) bool {
+	if b.isPersistent && b.sim.now.Sub(b.sim.acknowledgedAt) > clientTimeout {
+		probability /= 10
+	}
+	return b.isErratic && b.sim.drawChance(probability)
+}
+
+func (b *broadcaster) scheduleUpload(delay time.Duration) {
+	b.attempt++
+	attempt := b.attempt
+	b.sim.scheduleEvent(delay, func() {
+		if b.attempt == attempt && !b.sim.stopped {
+			b.sendUpload()
+		}
+	})
+}
+
+func (b *broadcaster) startNewBroadcast() { b.runCount, b.index = b.runCount+1, 0 }
+
+func (b *broadcaster) sendUpload() {
+	sim := b.sim
+	switch {
+	case b.drawDeviation(0.02):
+		b.submitRequest(b.target, ownership.Request{End: true}, func(ownership.Outcome) {})
+	case b.drawDeviation(0.01):
+		b.startNewBroadcast()
+	case b.drawDeviation(0.05):
+		b.index++
+	case b.drawDeviation(0.2):
+		b.variant++
+	case b.drawDeviation(0.2):
+		b.submitUpload(b.target, uint64(sim.random.Int64N(int64(b.index)+1)), 0, func(ownership.Outcome) {})
+	}
+	target := b.target
+	if b.side != nil && !slices.Contains(b.side, target) {
+		target = b.side[sim.random.IntN(len(b.side))]
+	}
+	b.target = sim.drawServer() // The target after a timeout.
+	b.scheduleUpload(clientTimeout)
+	attempt := b.attempt
+	b.submitUpload(target, b.index, b.variant, func(outcome ownership.Outcome) {
+		if b.attempt == attempt {
+			b.handleOutcome(target, outcome)
+		}
+	})
+}
+
+func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
+	delay := b.sim.drawDuration(2 * segmentDuration)
+	switch {
+	case outcome.Redirected:
+		// As a forwarding server does, the redirecting one checks that the holders run.
+		target.scheduleCall(0, func(node *ownership.Node) { node.InspectStream(b.sim.now, streamName) })
+		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
+	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
+		b.target, b.index, b.variant = target, b.index+1, 0
+	case outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.isPersistent:
+		b.target = target
+	case outcome.Problem.Type == api.ProblemBroadcastEnded,
+		outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.sim.drawChance(0.2):
+		b.startNewBroadcast()
+	}
+	b.scheduleUpload(delay)
+}
+
+func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.name, b.runCount) }
+
+func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
+	broadcastID := b.getBroadcastID()
+	upload := fmt.Sprintf("%s/%d", broadcastID, index)
+	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited
+	request := ownership.Request{BroadcastID: broadcastID, Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
+	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+		switch {
+		case outcome.Redirected:
+		case outcome.Problem == nil:
+			b.sim.checkAcknowledgement(target, outcome.Number, string(body))
+			if outcome.Created && wasExposed {
+				b.sim.reportViolation("false creation: the retry of upload %s got 201", upload)
+			}
+		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
+			b.sim.checkRejection(target, upload)
+		}
+		respond(outcome)
+	})
+}
+
+func (b *broadcaster) submitRequest(target *server, request ownership.Request, respond func(ownership.Outcome)) {
+	request.Stream, request.BroadcastID, request.Respond = streamName, b.getBroadcastID(), respond
+	target.scheduleCall(b.sim.drawDuration(20*time.Millisecond), func(node *ownership.Node) {
+		request.Deadline = b.sim.now.Add(4 * time.Second)
+		node.SubmitRequest(b.sim.now, request)
+	})
+}
+
+// startReader keeps asking all servers about the newest numbers and about random older ones.
+func (sim *simulation) startReader() {
+	number := sim.newestNumber + uint64(sim.random.IntN(2))
+	if len(sim.exposures) > 0 && sim.drawChance(0.5) {
+		number = sim.exposures[sim.random.IntN(len(sim.exposures))].number
+	}
+	aboveTailCounts := make(map[uint64]int)
+	for _, s := range sim.servers {
+		if !s.isRunning() {
+			continue
+		}
+		switch response := s.node.LookUpSegment(sim.now, streamName, number); response.Status {
+		case logpb.ReadStatus_READ_STATUS_STORED:
+			if body, isReadable := s.readBody(response); isReadable {
+				sim.checkExposure(s, number, body)
+			}
+		case logpb.ReadStatus_READ_STATUS_EXPIRED:
+			if number > sim.numberFloor { // Only a stored segment counts as an answer about an earlier generation.
+				sim.checkExpiry(string(s.member.ID), number)
+			}
+		case logpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
+			if aboveTailCounts[response.Route.Epoch]++; aboveTailCounts[response.Route.Epoch] == 2 {
+				sim.checkNotSaved("both holders", number)
+			}
+		}
+	}
+	sim.checkRecord(number)
+	sim.scheduleEvent(sim.drawDuration(time.Second), sim.startReader)
+}

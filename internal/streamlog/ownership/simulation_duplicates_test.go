@@ -1,0 +1,143 @@
+package ownership_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+)
+
+// newDomainSimulation distributes the servers round-robin over domainCount failure domains, and those over the regions.
+func newDomainSimulation(seed uint64, regionCount, domainCount, serverCount int) *simulation {
+	sim := newSimulation(seed, 1, 0)
+	sim.hasLostData = true // Keeps every disk intact.
+	for index := range serverCount {
+		s := newServer(sim, index, index%domainCount%regionCount)
+		s.member.FailureDomain = fmt.Sprint("d", index%domainCount)
+		sim.servers = append(sim.servers, s)
+	}
+	for _, s := range sim.servers {
+		s.startProcess()
+	}
+	return sim
+}
+
+func (sim *simulation) isRegistered(id cluster.NodeID) bool {
+	_, found := sim.roster.GetMember(id)
+	return found
+}
+
+// listDomainServers returns the servers of the failure domains of members.
+func (sim *simulation) listDomainServers(members ...*server) []*server {
+	return slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool {
+		return !slices.ContainsFunc(members, func(other *server) bool { return other.member.FailureDomain == s.member.FailureDomain })
+	})
+}
+
+// startDuplicate starts a second machine with the ID of original. The servers of partitioned keep reaching original, and
+// all others reach the duplicate. Those of partitioned include original.
+func (sim *simulation) startDuplicate(original *server, partitioned []*server, copiedDisk disk) {
+	index := slices.Index(sim.servers, original)
+	duplicate := newServer(sim, index, 0)
+	duplicate.member, duplicate.disk = original.member, copiedDisk
+	sim.logEvent("a duplicate of %s starts with %d entries", original.member.ID, len(copiedDisk))
+	for _, s := range partitioned {
+		if s.routes == nil {
+			s.routes = make(map[cluster.NodeID]*server)
+		}
+		s.routes[original.member.ID] = original
+	}
+	sim.cutLinks(partitioned, []*server{duplicate}, original.metadataCutUntil)
+	sim.servers[index], sim.duplicatedServers = duplicate, append(sim.duplicatedServers, original)
+	duplicate.startProcess()
+}
+
+// runDuplicateSchedule separates both holders and any other servers from the rest, which has the metadata store and a
+// competing broadcaster. The separated servers of one failure domain then get duplicates in the rest, and other servers restart.
+func runDuplicateSchedule(seed uint64) *simulation {
+	const partitionTime = 70 * time.Second
+	shape := rand.New(rand.NewPCG(seed, 1))
+	domainCount := 3 + shape.IntN(5)
+	sim := newDomainSimulation(seed, 1+shape.IntN(3), domainCount, domainCount*(1+shape.IntN(2)))
+	sim.startBroadcaster(0, false)
+	sim.startReader()
+	sim.runFor(10 * time.Second)
+	holders, until := sim.listHolders(), sim.now.Add(partitionTime)
+	others := sim.listOtherServers(sim.listDomainServers(holders...)...)
+	shape.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	rest := others[:1+shape.IntN(len(others))]
+	partitioned := sim.listOtherServers(rest...)
+	sim.cutLinks(partitioned, rest, until)
+	for _, s := range partitioned {
+		s.metadataCutUntil = until
+	}
+	sim.broadcasters[0].side = holders[:1]
+	sim.startPinnedBroadcaster(rest)
+	for _, s := range rest {
+		if shape.IntN(4) == 0 {
+			sim.scheduleEvent(sim.drawDuration(partitionTime/2), func() { s.crashProcess(0) })
+		}
+	}
+
+	sim.runFor(sim.drawDuration(2 * leaseTTL))
+	originals := slices.DeleteFunc(sim.listDomainServers(partitioned[shape.IntN(len(partitioned))]), func(s *server) bool { return slices.Contains(rest, s) })
+	for _, original := range originals {
+		copiedDisk := disk{}
+		if shape.IntN(2) == 0 {
+			copiedDisk = maps.Clone(original.disk)
+		}
+		sim.startDuplicate(original, partitioned, copiedDisk)
+	}
+	sim.broadcasters[1].side = sim.listOtherServers(partitioned...)
+	sim.runFor(until.Sub(sim.now) - time.Millisecond)
+	for _, original := range originals {
+		original.node = nil // A process exits once it finds its successor in the metadata store.
+	}
+	for _, s := range partitioned {
+		s.routes = nil
+	}
+	for _, b := range sim.broadcasters {
+		b.side = nil
+	}
+	sim.checkRecovery()
+	return sim
+}
+
+func TestDuplicateSchedules(t *testing.T) {
+	if jumpCount := runSchedules(t, runDuplicateSchedule)[ownership.ReasonJump]; !t.Failed() && uint64(jumpCount) < *scheduleCount/4 {
+		t.Errorf("%d jumps in %d schedules, expected at least a quarter", jumpCount, *scheduleCount)
+	}
+}
+
+// The voters are the original processes and still vote for the pair, so a jump that required their votes would wait.
+func TestDuplicatesOfBothHoldersGiveNoSecondOwner(t *testing.T) {
+	sim := newDomainSimulation(1, 1, 7, 7)
+	sim.startBroadcaster(0, false)
+	sim.runFor(10 * time.Second)
+	holders, until := sim.listHolders(), sim.now.Add(time.Hour)
+	rest := sim.listOtherServers(holders...)[:1]
+	partitioned := sim.listOtherServers(rest...)
+	sim.cutLinks(partitioned, rest, until)
+	for _, s := range partitioned {
+		s.metadataCutUntil = until
+	}
+	sim.broadcasters[0].side = holders[:1]
+	sim.startPinnedBroadcaster(rest)
+	for _, original := range holders {
+		sim.requireNoViolation(t)
+		sim.startDuplicate(original, partitioned, maps.Clone(original.disk))
+		sim.broadcasters[1].side = sim.listOtherServers(partitioned...)
+		sim.runFor(time.Minute)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.violation != nil {
+			t.Errorf("violation = %v, expected none", sim.violation)
+		}
+	})
+}

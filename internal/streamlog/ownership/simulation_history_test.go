@@ -1,0 +1,244 @@
+package ownership_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// exposure is the first acknowledgement or delivery of a number. Its body is "broadcast/index:variant".
+type exposure struct {
+	number uint64
+	body   string
+	at     time.Time
+}
+
+type content struct {
+	number uint64
+	body   string
+}
+
+// history checks the promises against everything that clients could have observed.
+type history struct {
+	exposures           []*exposure
+	byNumber            map[uint64]*exposure
+	byUpload            map[string]uint64
+	rejectedUploads     map[string]bool
+	writers             map[content][]cluster.NodeID
+	startedWrite        content           // The latest write on any server.
+	acknowledgedNumbers map[string]uint64 // By body.
+	newestNumber        uint64
+	acknowledgedAt      time.Time             // The last acknowledgement of the newest number.
+	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
+	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
+	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
+	provedAt            time.Time
+	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
+	jumpedOwners map[uint64]metadata.Holder
+}
+
+func newHistory() history {
+	return history{
+		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
+		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
+		jumpedOwners: make(map[uint64]metadata.Holder),
+	}
+}
+
+func (h *history) recordWrite(s *server, entry segmentlog.Entry) {
+	if key := (content{entry.Number, string(entry.Body)}); !slices.Contains(h.writers[key], s.member.ID) {
+		h.writers[key] = append(h.writers[key], s.member.ID)
+	}
+}
+
+func (sim *simulation) checkExposure(s *server, number uint64, body string) {
+	if first := sim.byNumber[number]; first != nil {
+		if first.body != body {
+			sim.reportViolation("two contents: %s exposes number %d as %q after %q", s.member.ID, number, body, first.body)
+		}
+		return
+	}
+	sim.logEvent("%s exposes number %d as %q", s.member.ID, number, body)
+	sim.byNumber[number] = &exposure{number, body, sim.now}
+	sim.exposures = append(sim.exposures, sim.byNumber[number])
+	sim.newestNumber = max(sim.newestNumber, number)
+	if writers := sim.writers[content{number, body}]; len(writers) < 2 {
+		sim.reportViolation("not saved twice: %s exposes number %d, which only %v have written", s.member.ID, number, writers)
+	}
+	upload, _, _ := strings.Cut(body, ":")
+	if earlier := sim.byUpload[upload]; earlier != 0 && !sim.isLossUnlimited {
+		sim.reportViolation("two numbers: upload %s has numbers %d and %d", upload, earlier, number)
+	}
+	if sim.rejectedUploads[upload] && !sim.isLossUnlimited {
+		sim.reportViolation("false rejection: upload %s has number %d after a 409", upload, number)
+	}
+	sim.byUpload[upload] = number
+}
+
+// checkRejection checks a 409 that allows the broadcaster to send the same bytes as another upload.
+func (sim *simulation) checkRejection(s *server, upload string) {
+	sim.rejectedUploads[upload] = true
+	if exposed := sim.byNumber[sim.byUpload[upload]]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+		sim.reportViolation("false rejection: %s rejects upload %s, which has number %d", s.member.ID, upload, exposed.number)
+	}
+}
+
+func (sim *simulation) checkAcknowledgement(s *server, number uint64, body string) {
+	sim.checkExposure(s, number, body)
+	sim.acknowledgedNumbers[body], sim.retryAcknowledgedAt = number, sim.now
+	if number == sim.newestNumber {
+		sim.acknowledgedAt = sim.now
+	}
+}
+
+// checkRanges checks that each closed number of record belongs to one epoch.
+func (sim *simulation) checkRanges(record metadata.StreamRecord) {
+	for index := 1; index < len(record.Ranges); index++ {
+		if record.Ranges[index].First <= record.Ranges[index-1].Last {
+			sim.reportViolation("overlapping ranges: %v", record.Ranges)
+		}
+	}
+}
+
+// checkOrder checks that numbers are skipped only by a marked jump.
+func (sim *simulation) checkOrder(info segment.Info) {
+	if info.PreviousNumber >= info.Number || (info.PreviousNumber+1 < info.Number && !info.Discontinuity) {
+		sim.reportViolation("unmarked gap: %+v", info)
+	}
+}
+
+func (sim *simulation) checkProof(s *server, proof segment.Proof) {
+	sim.provedAt = sim.now
+	if proof.NewestNumber >= sim.newestNumber {
+		return
+	}
+	for _, exposed := range sim.exposures {
+		if exposed.number > proof.NewestNumber && exposed.at.Before(proof.ValidAt) && !sim.mayBeLost(exposed.number) {
+			sim.reportViolation("false proof: %s states that %d was the newest number %v after the exposure of %d",
+				s.member.ID, proof.NewestNumber, proof.ValidAt.Sub(exposed.at), exposed.number)
+		}
+	}
+}
+
+// mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
+func (sim *simulation) mayBeLost(number uint64) bool {
+	_, found := sim.record.FindRange(number)
+	_, isUnresolved := metadata.StreamRecord{Ranges: sim.unresolvedRanges}.FindRange(number)
+	return number <= sim.numberFloor || (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
+}
+
+func (sim *simulation) checkExpiry(witness string, number uint64) {
+	if exposed := sim.byNumber[number]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+		sim.reportViolation("early expiry: %s says that number %d is gone after %v", witness, number, sim.now.Sub(exposed.at))
+	}
+}
+
+func (sim *simulation) checkNotSaved(witness string, number uint64) {
+	if sim.byNumber[number] != nil {
+		sim.reportViolation("false absence: %s say that number %d is not saved", witness, number)
+	}
+}
+
+func (sim *simulation) checkRecord(number uint64) {
+	switch classification := ownership.ClassifyNumber(sim.record, number); {
+	case !sim.isStoreUsable() || number <= sim.numberFloor:
+	case errors.Is(classification, segment.ErrExpired):
+		sim.checkExpiry("the record", number)
+	case errors.Is(classification, segment.ErrNotSaved):
+		sim.checkNotSaved("the record's numbers", number)
+	}
+}
+
+func (s *server) readBody(response *logpb.ReadResponse) (string, bool) {
+	stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: response.Segment.Epoch, Number: response.Segment.Number}]
+	return string(stored.Body), found
+}
+
+// findUnrepaired returns a segment of the window that the holders do not both serve, or nil.
+func (sim *simulation) findUnrepaired() *exposure {
+	for _, exposed := range sim.exposures {
+		if sim.isLossUnlimited || exposed.number <= sim.numberFloor || sim.now.Sub(exposed.at) > segment.WindowDuration {
+			continue
+		}
+		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {
+			s := sim.findServer(id)
+			response := s.node.LookUpSegment(sim.now, streamName, exposed.number)
+			if response.Segment == nil {
+				return exposed
+			}
+			if body, _ := s.readBody(response); body != exposed.body {
+				return exposed
+			}
+		}
+	}
+	return nil
+}
+
+// checkRecovery checks that saves, proofs and two copies of the window return after the faults.
+func (sim *simulation) checkRecovery() {
+	// A server whose disk failed repeatedly waits for up to a minute before it tries again.
+	timeout, endedAt, endNumber := 2*recoveryTime, sim.now, sim.newestNumber
+	isSaving := func() bool {
+		return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
+	}
+	if !sim.waitForProgress(timeout, isSaving) {
+		sim.reportViolation("no progress: nothing was saved and proved within %v", timeout)
+	}
+	for deadline := sim.now.Add(recoveryTime); sim.violation == nil; sim.runFor(330 * time.Millisecond) {
+		unrepaired := sim.findUnrepaired()
+		if unrepaired == nil {
+			return
+		}
+		if sim.now.After(deadline) {
+			sim.reportViolation("not repaired: number %d is not on both holders", unrepaired.number)
+		}
+	}
+}
+
+// waitForProgress reports whether isDone holds within timeout. The timeout starts again while repeatsInterruptedUpload, up to
+// the expiry of the range. The acknowledgement of a retry restarts that retention, for at most one more.
+func (sim *simulation) waitForProgress(timeout time.Duration, isDone func() bool) bool {
+	startedAt, deadline := sim.now, sim.now.Add(timeout)
+	sim.runUntil(3*ownership.Retention, func() bool {
+		if sim.repeatsInterruptedUpload() {
+			retainedSince := timing.GetEarlier(timing.GetLater(startedAt, sim.retryAcknowledgedAt), startedAt.Add(ownership.Retention))
+			deadline = timing.GetEarlier(sim.now.Add(timeout), retainedSince.Add(ownership.Retention+recoveryTime))
+		}
+		return isDone() || sim.now.After(deadline)
+	})
+	return isDone()
+}
+
+// repeatsInterruptedUpload reports whether a persistent broadcaster must wait for the end of an unresolved range.
+func (sim *simulation) repeatsInterruptedUpload() bool {
+	return sim.broadcasters[0].isPersistent && slices.ContainsFunc(sim.record.Ranges, func(r metadata.EpochRange) bool {
+		return r.Unresolved && slices.ContainsFunc(sim.broadcasters, func(b *broadcaster) bool { return b.getBroadcastID() == r.BroadcastID })
+	})
+}
+
+// checkCleanup checks that an abandoned stream is retired, and leaves no state, assignment or entry behind.
+func (sim *simulation) checkCleanup() {
+	isClean := func() bool {
+		return sim.record.Retired && !slices.ContainsFunc(sim.servers, func(s *server) bool {
+			summary := s.node.GetSummary()
+			return len(s.disk) > 0 || summary.StateCount > 0 || summary.AssignmentCount > 0
+		})
+	}
+	for deadline := sim.now.Add(3 * segment.WindowDuration); sim.violation == nil && !isClean(); sim.runFor(20 * time.Second) {
+		if ownership.HasLostHolder(sim.roster, sim.record) && !sim.record.Retired {
+			sim.drawServer().node.InspectStream(sim.now, streamName) // As the scan for abandoned streams does.
+		}
+		if sim.now.After(deadline) {
+			sim.reportViolation("leak: the stream is not retired, or a server keeps its state")
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+)
+
+const (
+	// maxVoters is even, so that a jump outlasts the loss of both holders' regions, or of one of two.
+	maxVoters = 6
+	// minJumpQuorum is the size of a pair. Fewer servers could not continue the stream anyway.
+	minJumpQuorum = 2
+)
+
+// voterSet has the values of the record's Voters and ColocatedVoters. It is read-only.
+type voterSet struct {
+	processes []metadata.Holder
+	colocated map[cluster.NodeID]cluster.NodeID
+}
+
+// voterCache holds the results of selectVoters for one roster, which all streams of a pair share.
+type voterCache struct {
+	roster    *cluster.Roster
+	byHolders map[[2]cluster.NodeID]voterSet
+}
+
+func (c *voterCache) getVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) voterSet {
+	if roster != c.roster {
+		*c = voterCache{roster, make(map[[2]cluster.NodeID]voterSet)}
+	}
+	holders := [2]cluster.NodeID{ownerID, backupID}
+	if _, found := c.byHolders[holders]; !found {
+		c.byHolders[holders] = selectVoters(roster, ownerID, backupID)
+	}
+	return c.byHolders[holders]
+}
+
+func countJumpQuorum(voterCount int) int { return max((voterCount+1)/2, minJumpQuorum) }
+
+// selectVoters returns running servers other than the holders, at most one of each failure domain. The pair's quorum
+// therefore outlasts the loss of any domain. At least half of the voters are outside the holders' regions and
+// domains if a pair could continue there, so the quorum for a jump outlasts the loss of those.
+// In a cluster of one domain, each server counts as a domain.
+func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (voters voterSet) {
+	owner, _ := roster.GetMember(ownerID)
+	backup, _ := roster.GetMember(backupID)
+	getDomain := cluster.Member.GetFailureDomain
+	if !hasOtherDomain(roster, owner) {
+		getDomain = func(member cluster.Member) string { return string(member.ID) }
+	}
+	holderByDomain := map[string]cluster.NodeID{getDomain(backup): backupID, getDomain(owner): ownerID}
+	var independent, colocated []cluster.Member
+	isDomainUsed := make(map[string]bool)
+	for _, member := range rankVoterCandidates(roster, owner, backup) {
+		switch domain := getDomain(member); {
+		case isDomainUsed[domain]:
+		case holderByDomain[domain] == "":
+			independent, isDomainUsed[domain] = append(independent, member), true
+		default:
+			colocated, isDomainUsed[domain] = append(colocated, member), true
+		}
+	}
+	isInside := func(member cluster.Member) bool {
+		return member.Region == owner.Region || member.Region == backup.Region || holderByDomain[getDomain(member)] != ""
+	}
+	insideLimit := maxVoters
+	if outsideCount := len(slices.DeleteFunc(slices.Clone(independent), isInside)); outsideCount >= minJumpQuorum {
+		insideLimit = min(outsideCount, maxVoters/2)
+	}
+	for _, member := range slices.Concat(independent, colocated) {
+		if len(voters.processes) == maxVoters || (isInside(member) && insideLimit == 0) {
+			continue
+		}
+		if isInside(member) {
+			insideLimit--
+		}
+		voters.processes = append(voters.processes, metadata.Holder{ID: member.ID, BootID: member.BootID})
+		if holderID := holderByDomain[getDomain(member)]; holderID != "" {
+			voters.colocated = mergeColocatedVoters(voters.colocated, map[cluster.NodeID]cluster.NodeID{member.ID: holderID})
+		}
+	}
+	return voters
+}
+
+// rankVoterCandidates returns the running servers near owner that are neither holders nor draining.
+// Consecutive servers are in different regions, beginning with the regions that have no holder.
+func rankVoterCandidates(roster *cluster.Roster, owner, backup cluster.Member) (ranking []cluster.Member) {
+	var outside, inside [][]cluster.Member
+	outsideDomains := make(map[string]bool)
+	for _, region := range append([]string{owner.Region}, roster.ListNearestRegions(owner.Region)...) {
+		isHolderRegion := region == owner.Region || region == backup.Region
+		if !isHolderRegion && len(outside) >= maxVoters && len(outsideDomains) >= maxVoters {
+			continue
+		}
+		servers := slices.DeleteFunc(rankBystanders(roster, region, owner, backup), func(member cluster.Member) bool { return member.Draining })
+		switch {
+		case len(servers) == 0:
+		case isHolderRegion:
+			inside = append(inside, servers)
+		default:
+			outside = append(outside, servers)
+			for _, member := range servers {
+				outsideDomains[member.GetFailureDomain()] = true
+			}
+		}
+	}
+	for groups := slices.Concat(outside, inside); len(groups) > 0; groups = groups[1:] {
+		if ranking = append(ranking, groups[0][0]); len(groups[0]) > 1 {
+			groups = append(groups, groups[0][1:])
+		}
+	}
+	return ranking
+}
+
+// mergeColocatedVoters returns the union of two values of ColocatedVoters, and modifies neither.
+func mergeColocatedVoters(previous, next map[cluster.NodeID]cluster.NodeID) map[cluster.NodeID]cluster.NodeID {
+	if previous == nil {
+		return next
+	}
+	merged := maps.Clone(previous)
+	maps.Copy(merged, next)
+	return merged
+}
+
+// replaceVoters changes the voters within the epoch. A seal would stop the stream if the metadata store
+// failed before the swap. A holder may count either set until it learns of the new one, so a jump needs a
+// quorum of both until then. The owner's lease outlasts the trust that the previous set has given.
+func (s *stream) replaceVoters() {
+	if s.role != roleOwner || !s.isOpen() || s.transition != nil || !s.canSwap() || !s.node.hasLease() {
+		return
+	}
+	next := s.record
+	if next.PreviousJumpQuorum > 0 {
+		if s.partnerRevision >= next.Revision {
+			next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
+			s.updateRecord(next)
+		}
+		return
+	}
+	voters := s.node.voters.getVoters(s.node.membership.GetRoster(), next.Owner.ID, next.Backup.ID)
+	if next.JumpQuorum > 0 && slices.Equal(voters.processes, next.Voters) {
+		s.votersDueAt = time.Time{}
+	} else if s.areVotersDue() {
+		next.PreviousVoters, next.PreviousJumpQuorum = next.Voters, next.JumpQuorum
+		next.Voters, next.JumpQuorum = voters.processes, countJumpQuorum(len(voters.processes))
+		next.ColocatedVoters = mergeColocatedVoters(next.ColocatedVoters, voters.colocated)
+		s.votersDueAt = time.Time{}
+		s.updateRecord(next)
+	}
+}
+
+// handlePartnerRevision sends a change of the voters to the backup, which may be unable to read it.
+func (s *stream) handlePartnerRevision(revision int64) {
+	s.partnerRevision = max(s.partnerRevision, revision)
+	switch {
+	case s.role == roleOwner && s.record.PreviousJumpQuorum > 0 && s.partnerRevision < s.record.Revision:
+		s.sendActivate(s.record.Backup.ID, &logpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
+	case revision > s.record.Revision && s.access.swap == nil && !s.access.reading:
+		s.requestRead()
+	}
+}
+
+// areVotersDue reports whether outdated voters should be replaced now. A server's loss affects the
+// voters of many streams, so that waits for the next rebalanceAt while both quorums have a spare voter.
+func (s *stream) areVotersDue() bool {
+	n, roster := s.node, s.node.membership.GetRoster()
+	runningCount := 0
+	for _, voter := range s.record.Voters {
+		if member, _ := roster.GetMember(voter.ID); isRunning(roster, voter) && !member.Draining {
+			runningCount++
+		}
+	}
+	if runningCount > max(countPairQuorum(s.record), s.record.JumpQuorum) {
+		return s.isRebalanceTime()
+	}
+	if s.votersDueAt.IsZero() { // The delay lets one change cover servers that start or stop together.
+		s.votersDueAt = n.now.Add(voterRenewalDelay + time.Duration(n.random.Int64N(int64(voterRenewalDelay))))
+	}
+	return !n.now.Before(s.votersDueAt)
+}

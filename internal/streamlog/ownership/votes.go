@@ -1,0 +1,124 @@
+package ownership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// The record names the voters of its epoch. A voter votes for the pair, which then continues without a
+// lease, or for a jump. The two quorums add up to more than the voters, so they intersect. A vote for a
+// jump is final, and waits until the voter's votes for the pair have expired.
+
+// ballot is how this process has voted on one stream.
+type ballot struct {
+	pairVoteAt time.Time
+	// closedEpoch is the highest epoch for which a jump was requested. It is kept until the process ends.
+	closedEpoch uint64
+}
+
+// pairVotes is what a holder knows about the voters of its epoch.
+type pairVotes struct {
+	// sentAt has, by the index in the record's Voters, the send time of the newest ping that got the vote.
+	sentAt [maxVoters]time.Time
+	// quorumAt is the newest time since which a quorum has voted.
+	quorumAt time.Time
+	// isRefused is true if a voter will never again vote for the pair.
+	isRefused bool
+}
+
+// countPairQuorum returns the least number of voters that includes one of each quorum for a jump. A record
+// of an earlier release has no voters and a JumpQuorum of 0, so its pair depends on its leases.
+func countPairQuorum(record metadata.StreamRecord) int {
+	return len(record.Voters) - record.JumpQuorum + 1
+}
+
+// getVotedAt returns the last time from which votes exclude a jump for jumpDelay.
+func (s *stream) getVotedAt() time.Time {
+	if countPairQuorum(s.record) <= 0 {
+		return s.node.now
+	}
+	return s.votes.quorumAt
+}
+
+// needsVotes also holds for a while after the lease has returned, so that the votes cover its return
+// even if the record is unreadable.
+func (s *stream) needsVotes() bool {
+	n := s.node
+	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < jumpDelay || !s.isVerified()
+}
+
+// voteForPair answers the request of a holder.
+func (n *Node) voteForPair(request *logpb.StreamEpoch) *logpb.PairVote {
+	cast := n.ballots[request.Stream]
+	isGranted := request.Epoch > cast.closedEpoch
+	if isGranted {
+		cast.pairVoteAt = n.now
+		n.ballots[request.Stream] = cast
+	}
+	return &logpb.PairVote{Stream: request.Stream, Epoch: request.Epoch, Granted: isGranted}
+}
+
+// handlePairVote ignores a restarted voter, which has forgotten its votes for jumps.
+func (s *stream) handlePairVote(voter metadata.Holder, vote *logpb.PairVote, sentAt time.Time) {
+	index, quorum := slices.Index(s.record.Voters, voter), countPairQuorum(s.record)
+	if index < 0 || quorum <= 0 {
+		return
+	}
+	if !vote.Granted {
+		s.votes.isRefused = true
+		return
+	}
+	s.votes.sentAt[index] = timing.GetLater(s.votes.sentAt[index], sentAt)
+	newestFirst := s.votes.sentAt
+	slices.SortFunc(newestFirst[:], func(a, b time.Time) int { return b.Compare(a) })
+	s.votes.quorumAt = newestFirst[quorum-1]
+}
+
+// requestJumpVotes asks the voters shortly before the jump is due, because a request ends their votes for the pair.
+func (s *stream) requestJumpVotes() {
+	r, now := s.recovery, s.node.now
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 1 || s.hasRunningHolder() {
+		return
+	}
+	r.nextVoteRequestAt = now.Add(pingInterval)
+	for _, voter := range slices.Concat(s.record.Voters, s.record.PreviousVoters) {
+		if r.jumpVotes[voter] != s.record.Revision {
+			request := &logpb.JumpVoteRequest{Epoch: s.record.Epoch, Revision: s.record.Revision}
+			s.sendMessage(voter.ID, &logpb.Message{Kind: &logpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
+		}
+	}
+}
+
+// voteForJump ends the votes for the pair of epoch, and reports whether the last one has expired. It assumes that an
+// earlier process of this server has voted for the pair until this one started.
+func (n *Node) voteForJump(stream string, epoch uint64) bool {
+	cast := n.ballots[stream]
+	cast.closedEpoch = max(cast.closedEpoch, epoch)
+	n.ballots[stream] = cast
+	return n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay
+}
+
+func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request *logpb.JumpVoteRequest) {
+	if n.voteForJump(stream, request.Epoch) {
+		vote := &logpb.JumpVote{Revision: request.Revision, BootId: uint64(n.self.BootID)}
+		n.sendMessage(from, &logpb.Message{Stream: stream, Kind: &logpb.Message_JumpVote{JumpVote: vote}}, nil)
+	}
+}
+
+func (s *stream) handleJumpVote(from cluster.NodeID, vote *logpb.JumpVote) {
+	if s.recovery != nil && vote.Revision == s.record.Revision {
+		s.recovery.jumpVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
+	}
+}
+
+func (n *Node) expireBallots() {
+	maps.DeleteFunc(n.ballots, func(_ string, cast ballot) bool {
+		return cast.closedEpoch == 0 && n.now.Sub(cast.pairVoteAt) > jumpDelay
+	})
+}

@@ -1,0 +1,62 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+)
+
+func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		// broadcastID and index select the upload after the loss of the disks. Without one, a former holder returns.
+		broadcastID string
+		index       uint64
+	}{
+		"entry of a later epoch":              {"b", 0},
+		"entry from a retried upload":         {"a", 1},
+		"entry repaired from a former holder": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim := startIdleBroadcast(t)
+			saveUpload := func(broadcastID string, index uint64) uint64 {
+				outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest(broadcastID, index)))
+				if outcome.Number == 0 {
+					t.Fatalf("upload %s/%d = %+v, expected a number", broadcastID, index, outcome)
+				}
+				return outcome.Number
+			}
+			formerHolder := sim.listHolders()[1]
+			formerHolder.crashProcess(time.Hour)
+			sim.runFor(15 * time.Second)
+			saveUpload("a", 1)
+			sim.runFor(time.Second)
+			witnesses := sim.listHolders()
+			sim.cutLinks(witnesses, sim.listOtherServers(witnesses...), sim.now.Add(2*time.Second)) // The last known assignment is index 1.
+			lostNumber := saveUpload("a", 2)
+			for _, witness := range witnesses {
+				witness.crashProcess(time.Second)
+				witness.disk, witness.residue, witness.heldStreams = disk{}, disk{}, nil
+			}
+			sim.runFor(3 * time.Second)
+			witnesses[0].node.InspectStream(sim.now, streamName)
+			if sim.runFor(5 * time.Second); test.broadcastID == "" {
+				formerHolder.startProcess()
+			} else {
+				saveUpload(test.broadcastID, test.index)
+			}
+			if sim.runFor(10 * time.Second); len(witnesses[0].disk) == 0 {
+				t.Fatalf("witness %s has no entry under record %+v", witnesses[0].member.ID, sim.record)
+			}
+			witnesses[0].crashProcess(time.Second)
+			sim.runFor(15 * time.Second)
+			owner := sim.listHolders()[0]
+			status := owner.node.LookUpSegment(sim.now, streamName, lostNumber).Status
+			problem := sim.waitForOutcome(owner.submitRequest(newRequest("a", 2))).Problem
+			if status != logpb.ReadStatus_READ_STATUS_UNKNOWN || problem == nil || problem.Type != api.ProblemBroadcastInterrupted {
+				t.Errorf("status of saved number %d = %v and retry = %+v, expected 503 for both", lostNumber, status, problem)
+			}
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package streamlog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/transport/peer"
+)
+
+const (
+	holderProtocol    = "ingest-holder"
+	holderIdleTimeout = 2 * time.Minute
+	// flowControlWindow lets a whole segment cross a long link without waiting for a window update.
+	flowControlWindow = 16 << 20
+)
+
+// holder is the interface of one server's own state, be it this server or another.
+type holder interface {
+	SubmitUpload(ctx context.Context, request *logpb.SubmitRequest, options ...grpc.CallOption) (*logpb.SubmitResponse, error)
+	DescribeStream(ctx context.Context, request *logpb.DescribeRequest, options ...grpc.CallOption) (*logpb.DescribeResponse, error)
+	ReadSegment(ctx context.Context, request *logpb.ReadRequest, options ...grpc.CallOption) (*logpb.ReadResponse, error)
+	RetainSegment(ctx context.Context, request *logpb.RetainRequest, options ...grpc.CallOption) (*logpb.RetainResponse, error)
+}
+
+func listServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(peer.MaxMessageBytes),
+		grpc.InitialWindowSize(flowControlWindow),
+		grpc.InitialConnWindowSize(flowControlWindow),
+	}
+}
+
+// holderPool keeps one lazily connecting client for each server.
+type holderPool struct {
+	network *peer.Network
+	self    cluster.NodeID
+	local   holder
+
+	mu          sync.Mutex // Guards connections, which is nil after closeConnections.
+	connections map[cluster.NodeID]*grpc.ClientConn
+}
+
+func newHolderPool(network *peer.Network, self cluster.NodeID, local holder) *holderPool {
+	return &holderPool{network: network, self: self, local: local, connections: make(map[cluster.NodeID]*grpc.ClientConn)}
+}
+
+func (p *holderPool) getHolder(id cluster.NodeID) (holder, error) {
+	if id == p.self {
+		return p.local, nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.connections == nil {
+		return nil, errStopped
+	}
+	if p.connections[id] == nil {
+		connection, err := p.network.DialGRPC(id, holderProtocol,
+			grpc.WithIdleTimeout(holderIdleTimeout),
+			grpc.WithInitialWindowSize(flowControlWindow),
+			grpc.WithInitialConnWindowSize(flowControlWindow),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(peer.MaxMessageBytes)))
+		if err != nil {
+			return nil, fmt.Errorf("create client of server %q: %w", id, err)
+		}
+		p.connections[id] = connection
+	}
+	return logpb.NewHolderClient(p.connections[id]), nil
+}
+
+func (p *holderPool) closeConnections() {
+	p.mu.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mu.Unlock()
+	for _, connection := range connections {
+		connection.Close()
+	}
+}
+
+// callHolder calls method on server id.
+func callHolder[Request, Response any](
+	ctx context.Context, pool *holderPool, id string,
+	method func(holder, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request,
+) (*Response, error) {
+	target, err := pool.getHolder(cluster.NodeID(id))
+	if err != nil {
+		return nil, err
+	}
+	return method(target, ctx, request)
+}

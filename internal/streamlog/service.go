@@ -1,0 +1,279 @@
+package streamlog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/peer"
+	"bitlark.example/bitlark/internal/transport/requestbody"
+)
+
+// Metadata is the part of metadata.Client that ingest uses.
+type Metadata interface {
+	ownership.Membership
+	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
+	SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error)
+	ListStreams(ctx context.Context) ([]metadata.StreamRecord, error)
+	VerifyKey(ctx context.Context, stream, key string) error
+	IsKeyCurrent(stream, key string, revision int64) bool
+	HoldKey(stream string, revision int64) bool
+	LoadKey(ctx context.Context, stream string) error
+
+	GetPosition() metadata.Position
+	RequireCheckpoint(checkpoint metadata.Checkpoint)
+	CheckHistoryIntact() error
+	GetRoundID() string
+	RepublishRecords(ctx context.Context, records []metadata.StreamRecord) error
+	PublishWindows(ctx context.Context, streams []string, lifetime time.Duration) error
+	SubmitReport(ctx context.Context, roundID string) error
+	ListWindowServers(ctx context.Context, stream string) ([]cluster.NodeID, error)
+}
+
+// Locator finds the holders of a stream without the metadata store.
+type Locator interface {
+	// GetLocationHint returns a location that may be outdated, or the zero value.
+	GetLocationHint(ctx context.Context, stream string) cluster.StreamLocation
+	// IsIsolated reports whether the server's region is cut off from all others.
+	IsIsolated() bool
+}
+
+// Egress schedules the outgoing payload of the server.
+type Egress interface {
+	ChargeBytes(bytes int)
+	PauseGrants(duration time.Duration)
+	AcquireGrant(ctx context.Context, class egress.Class, bytes int, deadline time.Time) error
+	WriteBody(ctx context.Context, writer http.ResponseWriter, class egress.Class, body []byte, deadline time.Time) error
+}
+
+// Options configures a Service. All fields are required.
+type Options struct {
+	Self     cluster.Member
+	Network  *peer.Network
+	Metadata Metadata
+	Leases   *access.Leases
+	Log      *segmentlog.Log
+	Origin   ownership.Origin
+	Egress   Egress
+	Locator  Locator
+	// GetQueueDelay returns how long events currently wait for a processor.
+	GetQueueDelay func() time.Duration
+	// IsSaturated reports whether this server lacks CPU time.
+	IsSaturated func() bool
+	Suspensions *suspension.Detector
+	// Takedowns are those that the previous process has applied, by stream, or nil.
+	Takedowns map[string]metadata.Takedown
+	// MayBeTakenDown, unless nil, reports whether this server may have missed a takedown of a segment with number.
+	MayBeTakenDown func(number uint64) bool
+	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
+	HeldStreams []ownership.HeldStream
+	// SaveRecord, unless nil, precedes each write of a segment and each report of a broadcast's end. It makes ListHeldStreams
+	// durable, unless the durable record of stream has reached epoch. Its error fails that write or report.
+	SaveRecord       func(stream string, epoch uint64) error
+	MaxSegmentBytes  int
+	UploadBudget     *requestbody.Budget
+	Uploads          *health.Tracker
+	GetClientAddress func(*http.Request) netip.Addr
+	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
+	MaxBitrateBps int64
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Service drives the ownership state machine of one server with real I/O.
+type Service struct {
+	options      Options
+	startedAt    time.Time
+	metrics      *metrics
+	routes       *routeCache
+	holders      *holderPool
+	leaseAnswers leaseAnswers
+	takedowns    sync.Map // Stream name to metadata.Takedown.
+
+	// Heartbeats, saves and repair use separate connections, so that none waits for another.
+	control, saves *peer.Messenger
+	repairs        []*peer.Messenger
+	rpcServer      *grpc.Server
+	rpcListener    net.Listener
+
+	storedSends   *semaphore.Weighted
+	diskReads     *semaphore.Weighted
+	recordWrites  *semaphore.Weighted
+	windowFetches *sharedSegments
+	fetchReporter *FetchReporter
+	recordLookups *semaphore.Weighted
+
+	readFailureLog rate.Sometimes
+
+	lifetime    context.Context // Ends when Run stops.
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup // The I/O that the node has started.
+
+	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
+	node *ownership.Node
+	// unconfirmedRecords is Options.HeldStreams, unless Run has found an intact metadata store. The node drops a record
+	// without segments, but a restore needs it. mu guards the field.
+	unconfirmedRecords []ownership.HeldStream
+}
+
+// New indexes the segments of options.Log. The caller must call Run.
+func New(options Options) (*Service, error) {
+	s := &Service{
+		options:       options,
+		startedAt:     time.Now(),
+		routes:        newRouteCache(),
+		storedSends:   semaphore.NewWeighted(maxStoredSends),
+		diskReads:     semaphore.NewWeighted(maxDiskReads),
+		recordWrites:  semaphore.NewWeighted(maxRecordWrites),
+		windowFetches: newSharedSegments(options.MaxSegmentBytes),
+		recordLookups: semaphore.NewWeighted(maxRecordLookups),
+
+		readFailureLog: rate.Sometimes{Interval: time.Second},
+	}
+	node, err := ownership.NewNode(time.Now(), ownership.Options{
+		Self:               metadata.Holder{ID: options.Self.ID, BootID: options.Self.BootID},
+		Membership:         options.Metadata,
+		Effects:            effects{options.Origin, s},
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Entries:            options.Log.ListEntries(),
+		MayLackEntries:     options.Log.MayLackEntries(),
+		HasConfirmedDamage: options.Log.HasConfirmedDamage(),
+		HeldStreams:        options.HeldStreams,
+		MaxBitrateBps:      options.MaxBitrateBps,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("restore the window: %w", err)
+	}
+	s.node, s.unconfirmedRecords = node, options.HeldStreams
+	for stream, takedown := range options.Takedowns {
+		s.takedowns.Store(stream, takedown)
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
+	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})
+	s.repairs = []*peer.Messenger{peer.NewMessenger(options.Network, "ingest-repair", repairReceiver{receiver{service: s}})}
+	for index := 1; index < ownership.RepairConnectionCount; index++ {
+		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), repairReceiver{receiver{service: s}}))
+	}
+	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
+	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)
+	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
+	logpb.RegisterHolderServer(s.rpcServer, holderServer{service: s})
+	s.metrics = newMetrics(options.Metrics, s.getSummary)
+	return s, nil
+}
+
+// Run serves other servers and runs the timers until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
+	s.useNode(func(node *ownership.Node, _ time.Time) {
+		if node.EnterGeneration(numberFloor); s.options.Metadata.CheckHistoryIntact() == nil {
+			s.unconfirmedRecords = nil
+		}
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		s.publishHints(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.submitReports(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.repairUnrecorded(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.pollLeaseGroups(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		s.loadOwnedKeys(ctx)
+		return nil
+	})
+	group.Go(func() error { return s.fetchReporter.Run(s.lifetime) })
+	go s.options.Log.ScrubEntries(ctx, s.reportRead) // Outside group, because a stalled disk must not delay the return.
+	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {
+		group.Go(func() error { return messenger.Run(ctx) })
+	}
+	group.Go(func() error {
+		if err := s.rpcServer.Serve(s.rpcListener); ctx.Err() == nil {
+			return fmt.Errorf("serve protocol %q: %w", holderProtocol, err)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		s.recoverAbandonedStreams(ctx)
+		return nil
+	})
+	for timing.WaitForTick(ctx, ownership.TickInterval) {
+		s.useNode(func(node *ownership.Node, now time.Time) {
+			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
+			node.HandleTick(now)
+			s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
+			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
+				s.options.Egress.PauseGrants(growth)
+			}
+		})
+	}
+
+	s.mu.Lock()
+	s.endLifetime()
+	s.mu.Unlock()
+	s.rpcServer.Stop()
+	s.holders.closeConnections()
+	s.tasks.Wait()
+	return group.Wait()
+}
+
+// GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
+func (s *Service) GetCopyBps() (copyBps int64) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { copyBps = node.GetCopyBps() })
+	return copyBps
+}
+
+// GetRepairBps returns the rate to keep free for repair.
+func (s *Service) GetRepairBps() (repairBps int64) {
+	s.useNode(func(node *ownership.Node, now time.Time) { repairBps = node.GetRepairBps(now) })
+	return repairBps
+}
+
+func (s *Service) getSummary() (summary ownership.Summary) {
+	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })
+	return summary
+}
+
+// useNode calls use with exclusive access to the node, unless Run has stopped.
+func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lifetime.Err() == nil {
+		now := time.Now() // Read first, so that the history covers it.
+		history := s.options.Suspensions.GetHistory()
+		s.node.HandleResume(history.Total)
+		use(s.node, timing.GetLater(now, history.GetResumeTime().Add(1))) // The event follows the detection.
+	}
+}

@@ -1,0 +1,59 @@
+package streamlog
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+)
+
+const (
+	maxBroadcastIDBytes = 128
+	maxContentTypeBytes = 128
+	minSegmentDuration  = time.Millisecond
+	maxSegmentDuration  = time.Minute
+)
+
+// newSubmitRequest validates the fields that uploads and the end of a broadcast share.
+func newSubmitRequest(stream, key, broadcastID string) (*logpb.SubmitRequest, error) {
+	stream, err := api.ParseStreamName(stream)
+	if err != nil {
+		return nil, api.NewInvalidRequest("%v", err)
+	}
+	if key == "" {
+		return nil, api.NewInvalidKeyProblem(stream)
+	}
+	if broadcastID == "" || !isPrintable(broadcastID, maxBroadcastIDBytes) {
+		return nil, api.NewInvalidRequest("broadcast ID has %d bytes, expected 1 to %d printable ASCII characters", len(broadcastID), maxBroadcastIDBytes)
+	}
+	return &logpb.SubmitRequest{Stream: stream, Key: []byte(key), BroadcastId: broadcastID}, nil
+}
+
+// newUploadRequest validates all of upload except its body, and applies the defaults.
+func (s *Service) newUploadRequest(upload Upload) (*logpb.SubmitRequest, error) {
+	request, err := newSubmitRequest(upload.Stream, upload.Key, upload.BroadcastID)
+	if err != nil {
+		return nil, err
+	}
+	duration := cmp.Or(upload.Duration, ownership.DefaultDuration)
+	if duration < minSegmentDuration || duration > maxSegmentDuration {
+		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, minSegmentDuration, maxSegmentDuration)
+	}
+	if upload.BitrateBps < 0 || upload.BitrateBps > s.options.MaxBitrateBps {
+		return nil, api.NewInvalidRequest("declared bitrate is %d bit/s, expected 1 to %d", upload.BitrateBps, s.options.MaxBitrateBps)
+	}
+	if !isPrintable(upload.ContentType, maxContentTypeBytes) {
+		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
+	}
+	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
+	request.BitrateBps = upload.BitrateBps
+	request.ContentType, request.Run = upload.ContentType, encodeRunFile(upload.Run)
+	return request, nil
+}
+
+func isPrintable(text string, maxBytes int) bool {
+	return len(text) <= maxBytes && !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' })
+}

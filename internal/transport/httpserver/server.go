@@ -1,0 +1,148 @@
+// Package httpserver runs the HTTP/1.1 servers of a node. It admits TLS handshakes, answers simple
+// requests on shared workers, and passes any other connection to net/http.
+//
+// Unlike net/http it reuses a Request and its Header once the handler has returned, and a request's
+// context may last as long as its connection.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	// readHeaderTimeout also covers the TLS handshake, with its wait for admission.
+	readHeaderTimeout = 10 * time.Second
+	// readTimeout and writeTimeout bound one request. A handler may set its own deadlines.
+	readTimeout  = 60 * time.Second
+	writeTimeout = 90 * time.Second
+	idleTimeout  = 30 * time.Second
+	// shutdownTimeout exceeds the hold time of a long poll.
+	shutdownTimeout  = 3 * time.Second
+	acceptRetryDelay = 20 * time.Millisecond
+	warningInterval  = 10 * time.Second
+)
+
+// Options configures Serve.
+type Options struct {
+	// TLSConfig is nil for plain HTTP.
+	TLSConfig *tls.Config
+	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
+	Connections *ConnectionTable
+	// CPUQueue admits TLS handshakes. Serve runs it until its connections have closed, and creates it if it is nil.
+	CPUQueue *idle.Queue
+	Logger   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// server is the state of one call of Serve.
+type server struct {
+	Options
+	handler    http.Handler
+	stopping   <-chan struct{}
+	handshakes *handshakeQueue
+	workers    *workerQueue
+	standard   *standardServer
+	pipes      *pipeCache
+	open       sync.WaitGroup // Counts the connections.
+	warningLog rate.Sometimes
+}
+
+// Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
+// running requests shutdownTimeout to finish, closes their connections and returns nil.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
+	if options.CPUQueue == nil {
+		options.CPUQueue = idle.NewQueue()
+	}
+	s := &server{
+		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
+		pipes: newPipeCache(), warningLog: rate.Sometimes{Interval: warningInterval},
+	}
+	if s.Connections == nil {
+		if s.Connections, err = NewConnectionTable(0); err != nil {
+			return err
+		}
+	}
+	if s.TLSConfig != nil {
+		s.TLSConfig = s.completeTLSConfig()
+		setBacklog(listener, backlogPerProcessor*idle.GetProcessorLimit())
+	}
+	if s.workers, err = newWorkerQueue(); err != nil {
+		return err
+	}
+	s.standard = newStandardServer(s, listener.Addr())
+
+	// These loops outlast ctx, for the connections that are still finishing.
+	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
+	loops, loopContext := errgroup.WithContext(loopContext)
+	loops.Go(func() error { return s.CPUQueue.Run(loopContext) })
+	loops.Go(func() error { s.Connections.expireConnections(loopContext); return nil })
+	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	context.AfterFunc(loopContext, func() { listener.Close() })
+
+	if err = s.acceptConnections(ctx, listener); ctx.Err() != nil {
+		err = nil
+	}
+	s.closeConnections()
+	s.workers.Close()
+	stopLoops()
+	return errors.Join(loops.Wait(), err)
+}
+
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
+	for acceptCount := uint(1); ; acceptCount++ {
+		if acceptCount%acceptsPerStep == 0 {
+			s.handshakes.waitUntilEmpty(ctx)
+		}
+		socket, err := listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) || !timing.SleepFor(ctx, acceptRetryDelay) {
+				return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+			}
+			s.warningLog.Do(func() { s.Logger.Warn("cannot accept a connection", "error", err) })
+			continue
+		}
+		if s.TLSConfig != nil && isDisconnected(socket) {
+			s.handshakes.abandonedCount.Inc()
+			socket.Close()
+			continue
+		}
+		accepted := s.newConnection(socket)
+		if evicted := s.Connections.addConnection(accepted); evicted != nil {
+			evicted.abortConnection()
+			s.warningLog.Do(func() {
+				s.Logger.Warn("closing unused connections; raise the limit of open files", "max_connections", s.Connections.maxCount)
+			})
+		}
+		go accepted.startConnection()
+	}
+}
+
+func (s *server) closeConnections() {
+	s.standard.SetKeepAlivesEnabled(false)
+	s.Connections.drainConnections(stateIdle)
+	closed := make(chan struct{})
+	go func() {
+		s.open.Wait()
+		close(closed)
+	}()
+	_ = timing.WaitForChange(context.Background(), closed, shutdownTimeout) // The context never ends.
+	s.Connections.drainConnections(stateNew, stateActive)
+}

@@ -1,0 +1,149 @@
+// Package peer connects the nodes of a cluster. Each node has one authenticated internal port,
+// which is multiplexed by protocol name.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/credentials"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// DialFunc opens a TCP connection to address.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Options configures a Network.
+type Options struct {
+	Self     cluster.NodeID
+	Roster   cluster.RosterSource
+	Secrets  credentials.Secrets
+	Listener net.Listener
+	Dial     DialFunc
+	// TLS is used both to dial and to accept. With nil, connections are authenticated when they
+	// open but are not encrypted.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Network dials and accepts the connections between this node and other nodes.
+type Network struct {
+	options       Options
+	handshakeKeys [][]byte
+	rejectionLog  rate.Sometimes
+
+	mu        sync.Mutex // Guards the fields below.
+	listeners map[string]*protocolListener
+}
+
+// NewNetwork returns a Network that accepts connections while Run is active.
+func NewNetwork(options Options) *Network {
+	return &Network{
+		options:       options,
+		handshakeKeys: options.Secrets.DeriveKeys("peer handshake"),
+		rejectionLog:  rate.Sometimes{Interval: 10 * time.Second},
+		listeners:     make(map[string]*protocolListener),
+	}
+}
+
+// Dial connects to the listener of protocol on node to.
+func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) (net.Conn, error) {
+	member, found := n.options.Roster.GetRoster().GetMember(to)
+	if !found {
+		return nil, fmt.Errorf("dial node %q: not a cluster member", to)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := n.options.Dial(ctx, member.PeerAddress)
+	if err != nil {
+		return nil, fmt.Errorf("dial node %q: %w", to, err)
+	}
+	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
+	secured := connection
+	if n.options.TLS != nil {
+		settings := n.options.TLS.Clone()
+		if settings.ServerName == "" {
+			settings.ServerName, _, _ = net.SplitHostPort(member.PeerAddress)
+		}
+		secured = tls.Client(connection, settings)
+	}
+	_, err = secured.Write(encodeHandshake(handshake{from: n.options.Self, to: to, protocol: protocol}, n.handshakeKeys[0]))
+	if !stopClose() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("handshake with node %q: %w", to, err)
+	}
+	return &Conn{Conn: secured, Peer: to}, nil
+}
+
+// Listen returns the listener of protocol. Its connections have type *Conn.
+func (n *Network) Listen(protocol string) net.Listener {
+	return n.getListener(protocol)
+}
+
+// getListener creates the listener on first use, so a connection that arrives before its service
+// has started waits for it.
+func (n *Network) getListener(protocol string) *protocolListener {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.listeners[protocol] == nil {
+		n.listeners[protocol] = newProtocolListener(n.options.Listener.Addr())
+	}
+	return n.listeners[protocol]
+}
+
+// Run accepts connections until ctx ends.
+func (n *Network) Run(ctx context.Context) error {
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	context.AfterFunc(ctx, func() { n.options.Listener.Close() })
+	for {
+		connection, err := n.options.Listener.Accept()
+		if err == nil {
+			handshakes.Go(func() { n.acceptConnection(ctx, connection) })
+			continue
+		}
+		if !timing.SleepFor(ctx, acceptRetryDelay) {
+			return nil
+		}
+		n.rejectionLog.Do(func() { n.options.Logger.Warn("peer accept failed", "error", err) })
+	}
+}
+
+func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
+	secured := connection
+	if n.options.TLS != nil {
+		secured = tls.Server(connection, n.options.TLS)
+	}
+	received, err := readHandshake(secured, n.options.Self, n.handshakeKeys)
+	if !stopClose() {
+		return
+	}
+	if err == nil {
+		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from})
+	}
+	if err != nil {
+		connection.Close()
+		n.rejectionLog.Do(func() {
+			n.options.Logger.Warn("peer connection rejected", "remote_address", connection.RemoteAddr(), "error", err)
+		})
+	}
+}

@@ -1,0 +1,59 @@
+// Package layout_test enforces the import rules of docs/design/architecture.md.
+package layout_test
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const modulePrefix = "bitlark.example/bitlark/"
+
+// importRule forbids the packages that match importers to import those that match forbidden.
+type importRule struct {
+	reason, importers, forbidden string
+}
+
+const protocolPackages = `internal/(ingest/hlsupload|ingress/(rtmp|srt)|playback/(hls|web))`
+
+var importRules = []importRule{
+	{"a protocol does not know another", protocolPackages, protocolPackages},
+	{"the core does not know a protocol", `internal/(delivery|replica|placement|metadata|access|segment|cluster|transport)(/.*)?`, protocolPackages},
+	{"a decision does no I/O", `internal/(streamlog/ownership|placement|delivery/(admission|selection|retry))`,
+		`os|net|google.golang.org/grpc.*|go.etcd.io/.*|internal/(transport|host)(/.*)?`},
+	{"copies and storage do not know HTTP", `internal/(replica|segment|streamlog/segmentlog)`, `net/http`},
+	{"only metadata calls etcd", `internal/(access|admin|delivery|ingest|ingress|node|placement|playback|replica|streamlog)(/.*)?`, `go.etcd.io/etcd/client/.*`},
+	{"only commands, the lab and test clusters assemble nodes", `client|internal/(access|admin|delivery|ingest|ingress|metadata|placement|playback|replica|streamlog)(/.*)?`, `internal/node`},
+	{"the product does not depend on the lab", `cmd/bitlark|client|internal/[^l].*`, `internal/lab(/.*)?`},
+	{"the independent check uses only public interfaces", `test/blackbox(/.*)?`, `internal/.*`},
+}
+
+func matchesPackage(pattern, name string) bool {
+	return regexp.MustCompile("^(" + pattern + ")$").MatchString(name)
+}
+
+func TestPackagesFollowTheImportRules(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../../...").Output()
+	if err != nil {
+		t.Fatalf("go list: %v", err)
+	}
+	for _, rule := range importRules {
+		importerCount := 0
+		for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
+			names := strings.Fields(line)
+			if !matchesPackage(rule.importers, names[0]) {
+				continue
+			}
+			importerCount++
+			for _, imported := range names[1:] {
+				if matchesPackage(rule.forbidden, imported) {
+					t.Errorf("%s imports %s, against the rule that %s", names[0], imported, rule.reason)
+				}
+			}
+		}
+		if importerCount == 0 {
+			t.Errorf("no package matches %q, expected at least one", rule.importers)
+		}
+	}
+}
