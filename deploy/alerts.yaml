@@ -49,10 +49,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.setting }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
       - alert: BitlarkInitialWindowSmall
-        expr: 0 < bitlark_node_initial_window_packets < 32
+        expr: 0 < bitlark_node_initial_window_packets < 64
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} starts connections with {{ $value }} packets, which slows joins."}
+      - alert: BitlarkCongestionControlMissing
+        expr: bitlark_node_congestion_control_missing == 1
+        labels: {severity: warning}
+        annotations: {summary: "The kernel of {{ $labels.instance }} refuses its congestion-control, which slows viewers that lose packets."}
       - alert: BitlarkDiskFailing
         expr: bitlark_node_disk_fault == 1 or increase(bitlark_segmentlog_failed_commits_total[5m]) > 0
         labels: {severity: critical}

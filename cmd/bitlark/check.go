@@ -25,8 +25,10 @@ func checkServer(parsed *kong.Context, settings config.Server) error {
 	if err := printSettings(parsed, checkNodeFiles(settings.Node, nil)); err != nil {
 		return err
 	}
-	if err := host.CheckInitialWindow(host.ReadInitialWindow()); err != nil {
-		fmt.Println("# warning:", err)
+	for _, err := range []error{host.CheckInitialWindow(host.ReadInitialWindow()), host.CheckCongestionControl(settings.CongestionControl)} {
+		if err != nil {
+			fmt.Println("# warning:", err)
+		}
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // recommendedPackets is the value that deploy/bitlark-initial-window sets.
-const recommendedPackets = 32
+const recommendedPackets = 64
 
 // CheckInitialWindow returns an error if a result of ReadInitialWindow is below the recommended value.
 func CheckInitialWindow(packetCount int) error {

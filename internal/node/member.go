@@ -42,6 +42,7 @@ type member struct {
 	waitUntilReady func(context.Context)
 	// isRecovering reports whether the server has started after a loss of etcd's data, and has had no lease from etcd since.
 	isRecovering func() bool
+	tcp          tcpSettings
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error
 }

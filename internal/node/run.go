@@ -52,6 +52,7 @@ func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver
 	if err != nil {
 		return err
 	}
+	m.tcp.applyTo(listener)
 	m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/access"
@@ -14,7 +13,6 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/metadata"
@@ -181,11 +179,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })
-	readInitialWindow := host.NewInitialWindowReader()
-	if listen, _ := netip.ParseAddrPort(settings.Listen); listen.Addr().IsLoopback() { // Loopback uses no default route.
-		readInitialWindow = func() float64 { return 0 }
-	}
-	s.addGauge("initial_window_packets", "TCP's smallest initial congestion window on a default route; 0 if unknown.", nil, readInitialWindow)
+	s.configureTCP(settings)
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", s.cpuMonitor.IsSaturated)
 	return mux, nil
 }

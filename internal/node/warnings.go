@@ -9,9 +9,12 @@ const etcdContactWarningAge = 10 * time.Second
 
 const recoveryWarning = "no playback until every former server has reported after a loss of etcd's data"
 
-// ListWarnings implements admin.Node. It adds the state of etcd to the warnings of the keyring.
+// ListWarnings implements admin.Node. It adds the state of TCP and of etcd to the warnings of the keyring.
 func (m *member) ListWarnings() []string {
 	warnings := m.keyring.ListWarnings()
+	if m.tcp.congestionControlErr != nil {
+		warnings = append(warnings, m.tcp.congestionControlErr.Error())
+	}
 	if m.isRecovering() {
 		warnings = append(warnings, recoveryWarning)
 	}

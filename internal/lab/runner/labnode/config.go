@@ -99,6 +99,7 @@ func buildServerSettings(p *plan.Plan, member config.Node, files Files) *config.
 		maxBitrateBps = max(maxBitrateBps, stream.BitrateBps)
 	}
 	settings := config.NewDefault[config.Server]()
+	settings.CongestionControl = "reno" // The emulator paces the bytes, so the kernel must not.
 	settings.Node, settings.DataDir = member, files.DataDirectory
 	settings.CapacityMbps = float64(p.ShrinkSize(p.Scenario.ServerCapacityBps)) / bitsPerMegabit
 	settings.MaxBitrateMbps = float64(p.ShrinkSize(maxBitrateBps)+1) / bitsPerMegabit
