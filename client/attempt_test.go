@@ -74,7 +74,7 @@ func TestJoinPassesListenerThatNeverHandshakes(t *testing.T) {
 	defer server.Close()
 	var causes []error
 	viewer, err := NewViewer(ViewerOptions{
-		Stream: "chess", Transport: NewViewerTransport(server.Client().Transport.(*http.Transport)),
+		Stream: "chess", ExactJoins: true, Transport: NewViewerTransport(server.Client().Transport.(*http.Transport)),
 		OnRetry: func(cause error, _ time.Duration) { causes = append(causes, cause) },
 		EntryList: &EntryList{Servers: []EntryServer{
 			{URL: "https://" + paused.Addr().String(), Region: "near", Weight: 1}, {URL: server.URL, Region: "far", Weight: 1},
@@ -185,7 +185,7 @@ func TestViewerJoinsAtFetchedEntry(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectDelivery(t, viewer, "a", 10)
-	expectURLs(t, transport, "http://stopped/v1/entry?region=a%26b", "http://d/v1/entry?region=a%26b", "http://a/v1/streams/chess/live")
+	expectURLs(t, transport, "http://stopped/v1/entry?region=a%26b", "http://d/v1/entry?region=a%26b", "http://a/v1/streams/chess/live?max_stale=2.5")
 }
 
 func TestInvalidEntryListIsRejected(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // position is what a viewer's requests say.
@@ -160,6 +161,9 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 	}
 	if step.ForbidsRedirect {
 		query.Set(api.QueryHops, strconv.Itoa(api.MaxHops))
+	}
+	if !options.ExactJoins {
+		query.Set(api.QueryMaxStale, strconv.FormatFloat(timeouts.MaxFirstProofAge.Seconds(), 'f', -1, 64))
 	}
 	if options.Region != "" {
 		query.Set(api.QueryRegion, options.Region)

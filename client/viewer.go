@@ -47,6 +47,9 @@ type ViewerOptions struct {
 	// FollowRaids makes the Viewer switch to the target of an announced raid, with its slot.
 	// Delivery.Stream shows the switch. If the target is offline, private or full, the Viewer stays.
 	FollowRaids bool
+	// ExactJoins makes the first segment of a join or a switch the newest that was acknowledged before the request, which
+	// costs round trips to the stream's holders. By default that holds 2.5 s before the request, and newer segments follow at once.
+	ExactJoins bool
 	// Transport receives one RoundTrip call per HTTP exchange, and at most three at a time. The Viewer
 	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
 	// Default: NewViewerTransport of a clone of http.DefaultTransport that tries each address of a host name.

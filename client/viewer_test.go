@@ -17,7 +17,7 @@ import (
 func startViewer(t *testing.T, nodes map[string]fakeNode, directories ...string) (*Viewer, *fakeTransport) {
 	t.Helper()
 	transport := &fakeTransport{nodes: nodes}
-	viewer, err := NewViewer(ViewerOptions{DirectoryURLs: buildBaseURLs(directories...), Stream: "Chess", Transport: transport})
+	viewer, err := NewViewer(ViewerOptions{DirectoryURLs: buildBaseURLs(directories...), Stream: "Chess", ExactJoins: true, Transport: transport})
 	if err != nil {
 		t.Fatal(err)
 	}

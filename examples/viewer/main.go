@@ -89,7 +89,7 @@ func main() {
 		log.Fatal("usage: viewer STREAM URL...")
 	}
 	entries := os.Args[2:]
-	v := &viewer{node: entries[0], path: "/v1/streams/" + url.PathEscape(os.Args[1]) + "/live", query: url.Values{}}
+	v := &viewer{node: entries[0], path: "/v1/streams/" + url.PathEscape(os.Args[1]) + "/live", query: url.Values{"max_stale": {"2.5"}}}
 	for failureCount := 0; ; {
 		response, body, err := v.sendRequest()
 		var delay time.Duration

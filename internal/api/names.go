@@ -52,6 +52,8 @@ const (
 	QueryStale = "stale"
 	// QueryNewest, with the value 1, asks for the newest segment above QueryAfter instead of the first one.
 	QueryNewest = "newest"
+	// QueryMaxStale is the time in seconds by which a first body may lag behind the request. Without it, a join is exact.
+	QueryMaxStale = "max_stale"
 	// QueryForwarded marks a redirect from one directory node to another.
 	QueryForwarded = "forwarded"
 	// QueryAwaitedSegment makes an HLS playlist request wait for that media sequence number.

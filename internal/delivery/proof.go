@@ -75,21 +75,31 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 	}
 }
 
-// checkNewestSegment returns a channel to wait for, if the response needs a segment that proven may lack. A first body
-// of api.RouteLive needs every one that was acknowledged before the request. A step of the wall clock may follow a
-// pause of the machine, so any other request needs those from before the step that precedes it. A resume
-// with a token from the future is treated like a first body, because the clocks may have paused too.
+// getRequiredTime returns the instant before which every acknowledged segment must be known to the response.
+// That is the arrival of the request, less its api.QueryMaxStale, for a first body of api.RouteLive. A step of the wall clock
+// may follow a pause of the machine, so no request accepts evidence from before the latest step. A resume with a token from
+// the future needs evidence from after its arrival, because the clocks may have paused too.
+func (s *Session) getRequiredTime(isFirstBody bool) time.Time {
+	switch {
+	case s.IsPlayer || s.isReservation:
+	case s.isResume() && s.service.options.Signer.IsFromFuture(s.claims, s.receivedAt):
+		return s.receivedAt
+	case isFirstBody:
+		return timing.GetLater(s.steppedAt, s.receivedAt.Add(-s.maxStale))
+	}
+	return s.steppedAt
+}
+
+// checkNewestSegment returns a channel to wait for, if the response needs a segment that proven may lack.
 func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (changed <-chan struct{}) {
 	if proven.Ended { // IsEndUnconfirmed decides.
 		return nil
 	}
 	if s.requiredNumber == 0 {
-		since := s.receivedAt
-		hasFutureToken := s.isResume() && s.service.options.Signer.IsFromFuture(s.claims, s.receivedAt)
-		if !isFirstBody && !hasFutureToken || s.IsPlayer || s.isReservation {
-			if since = s.steppedAt; !proven.currentAt.Before(since) {
-				return nil
-			}
+		since := s.getRequiredTime(isFirstBody)
+		// A starting replica sends no query for a request that its first proof will probably satisfy.
+		if !proven.currentAt.Before(since) || proven.currentAt.IsZero() && s.receivedAt.Sub(since) >= timeouts.MaxFirstProofAge {
+			return nil
 		}
 		if s.requiredNumber, changed = s.slot.audience.replica.QueryNewestNumber(since); changed != nil {
 			return changed

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // SessionRequest is the viewer's part of one HTTP request.
@@ -33,6 +34,8 @@ type SessionRequest struct {
 	after uint64
 	// skipsBacklog is api.QueryNewest.
 	skipsBacklog bool
+	// maxStale is api.QueryMaxStale, limited to timeouts.MaxFirstProofAge. It is 0 for an exact join.
+	maxStale time.Duration
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
@@ -74,6 +77,8 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		q.FollowsStale = true
 	case api.QueryNewest:
 		q.skipsBacklog = value == "1"
+	case api.QueryMaxStale:
+		q.maxStale, err = parseMaxStale(value)
 	case api.QueryRegion:
 		if q.Region = value; len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
@@ -94,6 +99,15 @@ func parseCount(name, value string, bitSize int) (uint64, error) {
 	return count, nil
 }
 
+// parseMaxStale rounds down to milliseconds.
+func parseMaxStale(value string) (time.Duration, error) {
+	seconds, err := strconv.ParseFloat(value, 64)
+	if err != nil || !(seconds >= 0) {
+		return 0, api.NewInvalidRequest("%s is %.32q, expected a number of seconds, 0 or more", api.QueryMaxStale, value)
+	}
+	return time.Duration(min(seconds, timeouts.MaxFirstProofAge.Seconds()) * float64(time.Second)).Truncate(time.Millisecond), nil
+}
+
 // appendURL appends the URL of q on the node at baseURL.
 func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	buffer = append(append(append(append(buffer, baseURL...), "/v1/streams/"...), q.Stream...), "/live"...)
@@ -108,6 +122,10 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	}
 	if q.Token != "" {
 		appendParameter(api.QueryToken, q.Token)
+	}
+	if q.maxStale > 0 {
+		appendParameter(api.QueryMaxStale, "")
+		buffer = strconv.AppendFloat(buffer, q.maxStale.Seconds(), 'f', -1, 64)
 	}
 	if q.Region != "" {
 		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))

@@ -8,7 +8,7 @@ const (
 	HoldTime = HeaderDeadline - PathAllowance
 	// MaxProofAge is the age of its freshness proof at which a server gives up a viewer.
 	MaxProofAge = BodyDeadline - ProofInterval
-	// MaxFirstProofAge replaces MaxProofAge for a first body, and leaves it half of BodyDeadline.
+	// MaxFirstProofAge replaces MaxProofAge for a first body, and leaves it half of BodyDeadline. It also limits api.QueryMaxStale.
 	MaxFirstProofAge = BodyDeadline / 2
 	// MinEvacuationAge replaces MaxProofAge for the first viewer that an isolated region gives up.
 	MinEvacuationAge = MaxFirstProofAge + ProofInterval/2

@@ -25,6 +25,7 @@ const (
 
 	ClauseLate       Clause = "freshness/late"
 	ClauseResumeLate Clause = "freshness/resume-late"
+	ClauseStaleJoin  Clause = "freshness/stale-join"
 
 	ClauseMissingRetryHint   Clause = "overload/missing-retry-hint"
 	ClauseDropped            Clause = "overload/dropped"

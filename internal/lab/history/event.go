@@ -65,6 +65,9 @@ type Exchange struct {
 	Host string `json:"host,omitzero"`
 	// HasAfter is true if the request had an after parameter.
 	HasAfter bool `json:"has_after,omitzero"`
+	// IsJoin is true if the request asked for a first body. MaxStale is its max_stale parameter, or 0.
+	IsJoin   bool          `json:"is_join,omitzero"`
+	MaxStale time.Duration `json:"max_stale_ns,omitzero"`
 	// Status is 0 if no complete response arrived.
 	Status       int             `json:"status"`
 	HasRetryHint bool            `json:"has_retry_hint,omitzero"`

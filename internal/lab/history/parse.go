@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 )
@@ -34,7 +35,7 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 	case request.Method == http.MethodDelete:
 		exchange.Kind = KindLeave
 	default:
-		exchange.HasAfter = hasQueryParameter(request.URL.RawQuery, api.QueryAfter)
+		exchange.parseLiveQuery(request.URL.RawQuery)
 	}
 	return exchange, true
 }
@@ -129,11 +130,18 @@ func hasRetryHint(header http.Header) bool {
 	return err == nil
 }
 
-func hasQueryParameter(query, name string) bool {
+func (e *Exchange) parseLiveQuery(query string) {
+	var after uint64
 	for parameter := range strings.SplitSeq(query, "&") {
-		if key, _, _ := strings.Cut(parameter, "="); key == name {
-			return true
+		switch name, value, _ := strings.Cut(parameter, "="); name {
+		case api.QueryAfter:
+			after, e.HasAfter = parseNumber(value), true
+		case api.QueryNewest:
+			e.IsJoin = value == "1"
+		case api.QueryMaxStale:
+			seconds, _ := strconv.ParseFloat(value, 64) // The server rejects a malformed value.
+			e.MaxStale = time.Duration(min(seconds, maxJoinStaleness.Seconds()) * float64(time.Second))
 		}
 	}
-	return false
+	e.IsJoin = e.IsJoin || after == 0
 }

@@ -53,6 +53,8 @@ type segmentRecord struct {
 	// newestUntil is the end of the last ordinary wait for a higher number. See Viewer.observeNewest.
 	newestUntil instant
 	witnessID   uint64 // That viewer.
+	// joinedAt is the latest instant at which a join with this first body allows no higher number to be available.
+	joinedAt instant
 	// encodedAt is when the encoder had the segment.
 	encodedAt instant
 	// offlineAt is the earliest 404 for a viewer whose last segment was this one.
@@ -221,6 +223,7 @@ func (s *state) mergeSegment(name string, number uint64, added segmentRecord) *s
 	}
 	record.flags |= added.flags
 	record.availableAt = selectEarliest(record.availableAt, added.availableAt)
+	record.joinedAt = max(record.joinedAt, added.joinedAt)
 	record.encodedAt = selectEarliest(record.encodedAt, added.encodedAt)
 	record.offlineAt = selectEarliest(record.offlineAt, added.offlineAt)
 	if added.newestUntil > record.newestUntil {

@@ -35,6 +35,7 @@ func (a *aggregates) validateStream(name string, stream *streamRecord, clockErro
 	validator.validateRetries()
 	validator.validateOrder()
 	validator.validateSkips()
+	validator.validateJoins()
 	validator.collectWaits()
 }
 

@@ -327,6 +327,9 @@ func (v *Viewer) recordDelivery(exchange *Exchange) {
 	state, session := v.recorder.state, &v.session
 	state.Totals.DeliveryCount++
 	added := segmentRecord{flags: flagHasContent, content: exchange.Content, availableAt: newInstant(exchange.FinishedAt)}
+	if exchange.IsJoin {
+		added.joinedAt = newInstant(exchange.SentAt.Add(-exchange.MaxStale))
+	}
 	if exchange.HasWrongDigest {
 		state.reportViolation(v.newViolation(ClauseWrongDigest, exchange.Number, exchange.FinishedAt),
 			"Repr-Digest from server %s is not the digest of the body", exchange.Server)

@@ -36,6 +36,8 @@ type replica struct {
 	heldUntil     time.Duration
 	source        *server
 	depth         int
+	// originRoundTrip is the sum of the round trips along the chain of sources.
+	originRoundTrip time.Duration
 	// fallbacks are the sources to try after source.
 	fallbacks []sourceCandidate
 	isRelay   bool
@@ -49,6 +51,11 @@ func (s *server) addReplica(at time.Duration, stream *stream) *replica {
 		s.region.controlCounts.ReplicaStartCount++
 	}
 	return added
+}
+
+// computeQueryTime returns how long an exact join waits for the newest number: a query reaches one origin, which asks the other.
+func (r *replica) computeQueryTime() time.Duration {
+	return r.originRoundTrip + r.stream.owner.region.getRoundTrip(r.stream.backup.region)
 }
 
 func (r *replica) markChanged() {

@@ -79,14 +79,18 @@ func (s *slot) sendFirstSegment(at time.Duration) {
 			s.replica.server.sendToViewers(at, egress.ClassFirst, first)
 		}
 	}
-	if at = max(at, s.first.admittedAt); !s.viewer.isHLS {
-		send(at)
-		return
+	switch r := s.replica.server.region; {
+	case s.viewer.isHLS:
+		playlistTime := hlsPlaylistCount * s.roundTrip
+		at = max(at, s.first.admittedAt)
+		s.first.admittedAt += playlistTime // It counts as routing.
+		s.sendHeaders(at)
+		r.scheduleCall(r, at+playlistTime, send)
+	case r.simulation.options.Access.ExactJoins:
+		r.scheduleCall(r, max(at, s.first.admittedAt+s.replica.computeQueryTime()), send)
+	default:
+		send(max(at, s.first.admittedAt))
 	}
-	r, playlistTime := s.replica.server.region, hlsPlaylistCount*s.roundTrip
-	s.first.admittedAt += playlistTime // It counts as routing.
-	s.sendHeaders(at)
-	r.scheduleCall(r, at+playlistTime, send)
 }
 
 func (s *slot) sendHeaders(at time.Duration) {

@@ -159,10 +159,10 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica, isStarting b
 	parent.subscribers = append(parent.subscribers, subscriber{child, destination})
 	s.addCopyBps(child.stream.location.BitrateBps)
 	parent.markChanged()
-	depth := parent.depth + 1
+	depth, originRoundTrip := parent.depth+1, parent.originRoundTrip+roundTrip
 	own.scheduleCall(destination, at+roundTrip/2, func(time.Duration) {
 		if child.source == s {
-			child.depth = depth
+			child.depth, child.originRoundTrip = depth, originRoundTrip
 		}
 	})
 	sendAt := s.computeFirstCopyStart(at, child)

@@ -22,6 +22,7 @@ type Access struct {
 	Entry         string  `json:"entry" default:"servers" enum:"servers,directories" help:"Where a join starts: at servers of an entry list, or at directories."`
 	InitialWindow int     `json:"initial_window" default:"32" placeholder:"PACKETS" help:"Initial congestion window of the nodes."`
 	HLSShare      float64 `json:"hls_share" name:"hls-share" default:"0" help:"Share of the viewers that send a stock HLS player's requests."`
+	ExactJoins    bool    `json:"exact_joins,omitzero" help:"Viewers omit max_stale, so each join asks the stream's holders for the newest number."`
 }
 
 // NewDefaultAccess returns the defaults of the flags.

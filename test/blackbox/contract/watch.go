@@ -14,7 +14,7 @@ func probeMalformedPlayback(p *probe) {
 	p.expectNumber("first upload", p.uploadSegment("a", 0, "zero"), 201, 1)
 	for _, path := range []string{
 		"/v1/streams/a.b/live", "/v1/streams/%E2%84%AA/live", "/v1/streams/" + strings.Repeat("a", 65) + "/live", "/hls/a%20b/index.m3u8",
-		p.buildPath("/live?after=x"), p.buildPath("/live?after=-1"),
+		p.buildPath("/live?after=x"), p.buildPath("/live?after=-1"), p.buildPath("/live?max_stale=-1"),
 		p.buildPath("/segments/x"), p.buildPath("/segments/-1"), p.buildPath("/segments/18446744073709551616"),
 	} {
 		p.expectPlayback("GET "+path, p.sendGet(path), 400, "invalid-request")

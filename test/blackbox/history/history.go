@@ -66,6 +66,9 @@ type Exchange struct {
 	AtServer bool `json:"at_server,omitempty"`
 	// After is the parameter of a live request.
 	After uint64 `json:"after,omitempty"`
+	// IsJoin reports that a live request asked for a first body. MaxStale is its max_stale parameter, or 0.
+	IsJoin   bool          `json:"is_join,omitempty"`
+	MaxStale time.Duration `json:"max_stale,omitempty"`
 	// TokenAge is the time since the request that obtained this request's token; 0 without one.
 	TokenAge time.Duration `json:"token_age,omitempty"`
 

@@ -22,6 +22,7 @@ func (l *Load) runGoViewer(ctx context.Context, exchange history.Exchange, spec 
 	var mu sync.Mutex // Guards changes to exchange, which an abandoned lookup may still read.
 	viewer, err := client.NewViewer(client.ViewerOptions{
 		EntryList: l.getEntryList(spec), DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: stream.name, Region: exchange.Region,
+		ExactJoins: spec.index%8 == 1,
 		Transport: &recordingTransport{
 			recorder: &l.recorder, clientContext: ctx, next: transport, tokens: &tokenAges{},
 			describeRequest: func(request *http.Request) history.Exchange {

@@ -59,8 +59,11 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	exchange := t.describeRequest(request)
 	exchange.Node, exchange.StartedAt = t.cluster.FindNodeID(request.URL.String()), t.getOffset()
 	if exchange.Kind == history.KindLive {
-		exchange.After, _ = strconv.ParseUint(request.URL.Query().Get("after"), 10, 64) // An absent parameter gives 0.
-		exchange.TokenAge = t.tokens.getAge(request.URL.Query().Get("token"), exchange.StartedAt)
+		query := request.URL.Query()
+		exchange.After, _ = strconv.ParseUint(query.Get("after"), 10, 64) // An absent parameter gives 0.
+		exchange.MaxStale, _ = time.ParseDuration(query.Get("max_stale") + "s")
+		exchange.IsJoin = exchange.After == 0 || query.Get("newest") == "1"
+		exchange.TokenAge = t.tokens.getAge(query.Get("token"), exchange.StartedAt)
 	}
 	exchange.AtServer = t.cluster.IsServer(exchange.Node)
 	body := &recordingBody{transport: t, requestContext: request.Context(), result: &response{Exchange: &exchange}}

@@ -12,6 +12,8 @@ const (
 	// roundTripAllowance is added to each limit on the time to a server's response headers.
 	roundTripAllowance = 100 * time.Millisecond
 	maxHoldTime        = 2500*time.Millisecond + roundTripAllowance
+	// maxJoinStaleness is the limit of the max_stale parameter.
+	maxJoinStaleness = 2500 * time.Millisecond
 	// maxIdleTime is how long a broadcast lasts without an upload.
 	maxIdleTime = 90 * time.Second
 )
@@ -35,6 +37,10 @@ func (v *validator) validateLiveResponse(e *history.Exchange) {
 	}
 	if e.Status != http.StatusOK && e.Status != http.StatusNoContent {
 		return
+	}
+	if e.IsJoin && e.Status == http.StatusOK {
+		lag, maxLag := v.measureLag(e.Stream, e.Number, e.StartedAt), min(e.MaxStale, maxJoinStaleness)
+		v.checkCondition(lag <= maxLag, "freshness/stale-join", e, "a newer number than %d was %v old at the request, expected at most %v", e.Number, lag, maxLag)
 	}
 	position := max(e.Number, e.After)
 	later := v.listSegmentsAbove(e.Stream, position)

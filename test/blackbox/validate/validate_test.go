@@ -57,6 +57,11 @@ func listPlantedViolations() []plantedViolation {
 		{"freshness/late", func(f *fixture) { f.deliveries[20].FinishedAt = convertSeconds(46.1) }},
 		{"freshness/late", func(f *fixture) { f.addResponse(307, "", 5).Node = "directory"; f.addResponse(503, "", 10.1) }},
 		{"freshness/stale-response", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 1, 10.1) }},
+		{"freshness/stale-join", func(f *fixture) { f.addExchange(history.KindLive, "joiner", 200, 19, 40.1).IsJoin = true }},
+		{"freshness/stale-join", func(f *fixture) {
+			join := f.addExchange(history.KindLive, "joiner", 200, 19, 42.6)
+			join.IsJoin, join.MaxStale = true, 9*time.Second
+		}},
 		{"freshness/redirect-unanswered", func(f *fixture) { f.addResponse(307, "", 3); f.addResponse(503, "", 9.1).Node = "server-2" }},
 		{"overload/dropped", func(f *fixture) { f.addResponse(503, "no-capacity", 3) }},
 		{"overload/dropped", func(f *fixture) { f.addResponse(0, "", 3).Error = "connection reset" }},

@@ -127,6 +127,7 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 
 func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
 	options := client.ViewerOptions{DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport}
+	options.ExactJoins = run.ExactJoins
 	if stream >= run.Streams { // At servers, the ramp of the background viewers would be a raid on every stream.
 		options.EntryList = b.entryList.Load()
 	}

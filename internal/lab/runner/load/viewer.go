@@ -83,6 +83,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	options := client.ViewerOptions{
 		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), FollowRaids: session.announcedRaid != nil,
 		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
+		ExactJoins: w.plan.Access.ExactJoins,
 	}
 	// The initial viewers join at directory nodes. At servers, their ramp would be a raid on every stream.
 	if w.plan.Access.EntersAtServers() && schedule.Origin != workload.OriginInitial {
