@@ -96,6 +96,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [retry-budget](retry-budget.md): The viewer's retry budget
 - [review-of-limits-and-replaced-tests](review-of-limits-and-replaced-tests.md): Review of the limits and the replaced tests
 - [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
+- [rolling-restart](rolling-restart.md): Restarting a fleet in batches
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [scale-runs](scale-runs.md): Climbing to full scale

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/admin/rollout"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/timing"
 )
-
-const drainPollInterval = 500 * time.Millisecond
 
 // AdminFlags select a cluster and authorize its admin API.
 type AdminFlags struct {
@@ -59,26 +57,15 @@ func (c *DrainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := admin.DrainServer(ctx, c.Server)
-	if err != nil {
-		return err
-	}
-	deadline := time.Now().Add(c.Timeout)
-	for printed := ""; status.State != api.NodeDrained; {
-		if status.State == api.NodeServing || status.State == api.NodeRecovering || status.State == api.NodeDiskFault {
-			return fmt.Errorf("server %q has restarted, which ended its drain", c.Server)
-		}
+	printed := ""
+	err = rollout.DrainServer(ctx, admin, c.Server, c.Timeout, func(status api.ServerStatus) {
 		if progress := describeDrain(status); progress != printed {
 			fmt.Println(progress)
 			printed = progress
 		}
-		if time.Now().After(deadline) || !timing.SleepFor(ctx, drainPollInterval) {
-			return fmt.Errorf("server %q is not drained yet, and keeps serving what no other server can take; "+
-				"add capacity, or restart it to end the drain", c.Server)
-		}
-		if status, err = admin.GetServerStatus(ctx, c.Server); err != nil {
-			return err
-		}
+	})
+	if err != nil {
+		return err
 	}
 	fmt.Printf("%s is drained. Stop it, or restart it to return it to service.\n", c.Server)
 	return nil

@@ -18,25 +18,26 @@ import (
 
 // commands lists the subcommands. Each has a method Run(context.Context) error.
 type commands struct {
-	Dev          DevCommand          `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
-	Publish      PublishCommand      `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
-	Watch        WatchCommand        `cmd:"" help:"Receive a live stream."`
-	Key          KeyCommand          `cmd:"" help:"Create a stream key, and revoke the earlier one."`
-	Sign         SignCommand         `cmd:"" help:"Sign a playback URL of a private stream."`
-	Raid         RaidCommand         `cmd:"" help:"Start synthetic viewers of a stream."`
-	AnnounceRaid AnnounceRaidCommand `cmd:"" help:"Send the audience of one stream to another, after a countdown."`
-	CancelRaid   CancelRaidCommand   `cmd:"" help:"Cancel an announced raid."`
-	Takedown     TakedownCommand     `cmd:"" help:"Revoke a stream's key, end its broadcast and delete its window."`
-	Streams      StreamsCommand      `cmd:"" help:"List the live streams, with their viewers and upload problems."`
-	Status       StatusCommand       `cmd:"" help:"Show the nodes and the top streams of a cluster."`
-	Drain        DrainCommand        `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
-	Remove       RemoveCommand       `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
-	Server       ServerCommand       `cmd:"" help:"Run a server, which saves and delivers segments."`
-	Directory    DirectoryCommand    `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
-	Ingress      IngressCommand      `cmd:"" help:"Run an ingress, which receives RTMP and SRT from encoders."`
-	Metadata     MetadataCommand     `cmd:"" help:"Run an embedded etcd member."`
-	Etcd         EtcdCommand         `cmd:"" help:"Initialize a new cluster, back up and restore etcd, and change its members."`
-	Version      VersionCommand      `cmd:"" help:"Print the version."`
+	Dev            DevCommand            `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
+	Publish        PublishCommand        `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
+	Watch          WatchCommand          `cmd:"" help:"Receive a live stream."`
+	Key            KeyCommand            `cmd:"" help:"Create a stream key, and revoke the earlier one."`
+	Sign           SignCommand           `cmd:"" help:"Sign a playback URL of a private stream."`
+	Raid           RaidCommand           `cmd:"" help:"Start synthetic viewers of a stream."`
+	AnnounceRaid   AnnounceRaidCommand   `cmd:"" help:"Send the audience of one stream to another, after a countdown."`
+	CancelRaid     CancelRaidCommand     `cmd:"" help:"Cancel an announced raid."`
+	Takedown       TakedownCommand       `cmd:"" help:"Revoke a stream's key, end its broadcast and delete its window."`
+	Streams        StreamsCommand        `cmd:"" help:"List the live streams, with their viewers and upload problems."`
+	Status         StatusCommand         `cmd:"" help:"Show the nodes and the top streams of a cluster."`
+	Drain          DrainCommand          `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`
+	RollingRestart RollingRestartCommand `cmd:"" help:"Drain and restart all servers, in batches that the fleet can spare."`
+	Remove         RemoveCommand         `cmd:"" help:"Remove a stopped server or directory node from the cluster."`
+	Server         ServerCommand         `cmd:"" help:"Run a server, which saves and delivers segments."`
+	Directory      DirectoryCommand      `cmd:"" help:"Run a directory node, which places streams and redirects viewers."`
+	Ingress        IngressCommand        `cmd:"" help:"Run an ingress, which receives RTMP and SRT from encoders."`
+	Metadata       MetadataCommand       `cmd:"" help:"Run an embedded etcd member."`
+	Etcd           EtcdCommand           `cmd:"" help:"Initialize a new cluster, back up and restore etcd, and change its members."`
+	Version        VersionCommand        `cmd:"" help:"Print the version."`
 }
 
 // terminationSignal is closed on SIGTERM. A command's Run may take it as a second parameter.

@@ -50,13 +50,14 @@ type Server interface {
 	// service. It does not wait for the drain, and may be called repeatedly.
 	StartDrainIfReplaceable(ctx context.Context, minOtherCount int) error
 	CountReplicas() int
+	GetStartTime() time.Time
 }
 
 // NewServerHandler returns the internal routes of the server self.
 func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracker, metrics prometheus.Gatherer) http.Handler {
 	getStatus := func(*http.Request) (api.ServerStatus, error) {
 		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
-		status.FailureDomain = self.GetFailureDomain()
+		status.FailureDomain, status.StartedAt = self.GetFailureDomain(), server.GetStartTime()
 		status.Warnings = server.ListWarnings()
 		return status, readServerMetrics(metrics, &status)
 	}

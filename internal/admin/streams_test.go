@@ -75,6 +75,7 @@ type fakeNode struct {
 func (fakeNode) GetState() api.NodeState                            { return api.NodeServing }
 func (fakeNode) ListWarnings() []string                             { return nil }
 func (fakeNode) StartDrainIfReplaceable(context.Context, int) error { return nil }
+func (fakeNode) GetStartTime() time.Time                            { return time.Time{} }
 func (fakeNode) CountReplicas() int                                 { return 0 }
 func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
 func (fakeNode) GetLocation(stream string) cluster.StreamLocation {

@@ -64,6 +64,8 @@ type ServerStatus struct {
 	ID          string    `json:"id"`
 	State       NodeState `json:"state"`
 	CapacityBps int64     `json:"capacity_bps"`
+	// StartedAt is the start of the process, by the server's clock.
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// FailureDomain is the setting failure-domain, or its default.
 	FailureDomain string `json:"failure_domain"`
 	// ReservedBps is reserved for viewers and for copies to other servers.

@@ -17,7 +17,7 @@ import (
 
 // ServerProcess is what a server keeps when a restore of etcd makes it start again. The zero value is a new process.
 type ServerProcess struct {
-	hasRun     bool
+	startedAt  time.Time
 	isDraining bool
 	// stopDeadline ends the drain that Environment.StopRequested has started. It is zero until then.
 	stopDeadline time.Time
@@ -35,8 +35,8 @@ func RunServer(ctx context.Context, settings config.Server, environment Environm
 
 // RunServer is the function RunServer. It continues the drain of an earlier call.
 func (p *ServerProcess) RunServer(ctx context.Context, settings config.Server, environment Environment) error {
-	if !p.hasRun {
-		p.hasRun, p.serversInService = true, make(map[cluster.NodeID]time.Time)
+	if p.startedAt.IsZero() {
+		p.startedAt, p.serversInService = time.Now(), make(map[cluster.NodeID]time.Time)
 		return p.runWithStopTimeout(ctx, settings, environment, func() {})
 	}
 	// A node that is asked to stop before its registration just exits. This one has a window to hand over,
@@ -80,3 +80,6 @@ func (p *ServerProcess) countRemainingServers(roster *cluster.Roster, self clust
 	maps.DeleteFunc(p.serversInService, func(_ cluster.NodeID, seenAt time.Time) bool { return now.Sub(seenAt) > ownership.Retention })
 	return len(p.serversInService)
 }
+
+// GetStartTime implements admin.Server.
+func (s *server) GetStartTime() time.Time { return s.process.startedAt }
