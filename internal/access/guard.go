@@ -53,6 +53,12 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 	}
 }
 
+// MayContinueResponse reports whether a server may add bytes to a response that has begun. signed is the signature of its request.
+func (g *Guard) MayContinueResponse(stream, signed string) bool {
+	lease := g.Leases.GetLease(stream)
+	return lease.IsValid() && (!lease.Policy.IsPrivate || signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
+}
+
 func (g *Guard) getLease(stream string) Lease {
 	if g.Leases == nil {
 		return Lease{Policy: g.Policies.GetPolicy(stream)}

@@ -43,6 +43,9 @@ type Transfer struct {
 	// PrepareHeaders, unless nil, is called once, just before the headers are sent, with the
 	// latest start of the body. It returns the Deadline of the later chunks.
 	PrepareHeaders func(latestStart time.Time) time.Time
+	// IsPart is true if the body is one of several in a chunked response. It is flushed at once, by WriteDeadline.
+	IsPart        bool
+	WriteDeadline time.Time
 
 	isContinuation bool
 }
@@ -61,7 +64,9 @@ func (s *Scheduler) WriteBody(ctx context.Context, writer http.ResponseWriter, c
 // WriteTransfer is WriteBody with more control.
 func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWriter, transfer Transfer, body []byte) error {
 	controller := http.NewResponseController(writer)
-	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	if !transfer.IsPart {
+		writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	}
 	prepareHeaders := func(latestStart time.Time) (maySend bool) {
 		if !transfer.ExpiresAt.IsZero() && time.Until(transfer.ExpiresAt) < 0 {
 			return false
@@ -97,6 +102,8 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 	if transfer.Class >= ClassWindow {
 		writeDeadline = startedAt.Add(windowWriteTimeout)
 		transfer.Deadline = writeDeadline
+	} else if transfer.IsPart {
+		writeDeadline = transfer.WriteDeadline
 	}
 	transfer.isContinuation = transfer.Class != ClassFirst // The chunks of a first segment have their own priority.
 	if err := controller.SetWriteDeadline(writeDeadline); err != nil && !errors.Is(err, http.ErrNotSupported) {
@@ -106,7 +113,9 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		if err := httpserver.WriteShared(writer, chunk); err != nil {
 			return fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
-		if body = body[len(chunk):]; len(body) == 0 {
+		if body = body[len(chunk):]; len(body) == 0 && transfer.IsPart {
+			return controller.Flush()
+		} else if len(body) == 0 {
 			return nil
 		}
 		transfer.GrantedBytes -= len(chunk)

@@ -33,9 +33,10 @@ type connection struct {
 	isPolled         bool // The poller reports input, so a read does not wait for it.
 	isLastRequest    bool
 	hasServedRequest bool
-	headerTimer      *time.Timer  // Ends a connection whose headers are late.
-	continuation     Continuation // Of the suspended request.
-	heldResponse     *response    // Complete, and not sent yet.
+	headerTimer      *time.Timer   // Ends a connection whose headers are late.
+	continuation     Continuation  // Of the suspended request.
+	suspendedBody    suspendedBody // Of the suspended request, if its response has begun.
+	heldResponse     *response     // Complete, and not sent yet.
 	writeDeadline    time.Time
 	sentPrefixSize   int // The bytes of the next response that ConfirmClient has sent.
 	remoteAddress    string

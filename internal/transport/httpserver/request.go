@@ -160,6 +160,9 @@ func (c *connection) serveRequest(writer *response, request *http.Request) (isOp
 		c.beginRequest(request)
 		c.callHandler(writer, request)
 	}
+	if c.continuation != nil && writer.status != 0 {
+		writer.suspendBody()
+	}
 	return c.continuation != nil || writer.holdResponse() || c.finishRequest(writer)
 }
 

@@ -41,7 +41,8 @@ func (b *responseBuffers) getDateField() []byte {
 
 var responseBufferPool = sync.Pool{New: func() any { return new(responseBuffers) }}
 
-// response is the http.ResponseWriter of a simple request. It sends no trailers, and no fields in a 1xx response.
+// response is the http.ResponseWriter of a simple request. Its trailers are those with http.TrailerPrefix.
+// It sends no fields in a 1xx response.
 type response struct {
 	connection *connection
 	header     http.Header
@@ -61,6 +62,9 @@ type response struct {
 func (r *response) startResponse(c *connection) {
 	clear(r.header)
 	*r = response{connection: c, header: r.header, declaredLength: unknownLength}
+	if c.suspendedBody.isOpen {
+		r.resumeBody()
+	}
 }
 
 func (r *response) Header() http.Header { return r.header }
@@ -190,9 +194,16 @@ func (r *response) flushBuffers(unbuffered []byte, isPrefix bool) error {
 	}
 	output.Write(body)
 	r.buffers.body.Reset()
+	if encrypted, isTLS := r.connection.Conn.(*tlsConn); isTLS && isChunk && len(unbuffered) > 0 && encrypted.canJoinWrites() {
+		if r.renewWriteDeadline(); r.err == nil {
+			r.err = encrypted.writeChunk(r.connection.omitSentPrefix(output.Bytes()), unbuffered)
+		}
+		output.Reset()
+		return r.err
+	}
 	if len(unbuffered) > 0 {
 		r.sendBytes(output.Next(output.Len()), true)
-		r.sendBytes(unbuffered, false)
+		r.sendBytes(unbuffered, isChunk)
 	}
 	if isChunk {
 		output.WriteString("\r\n")
@@ -207,16 +218,20 @@ func (r *response) sendBytes(data []byte, isPrefix bool) {
 	if r.err != nil || len(data) == 0 {
 		return
 	}
-	// Moving a timer costs 2% of a lookup, so the default deadline moves in steps.
-	if !r.hasDeadline && (time.Until(r.connection.writeDeadline)-writeTimeout).Abs() > writeTimeoutTolerance {
-		_ = r.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
-	}
-	r.hasDeadline = true
+	r.renewWriteDeadline()
 	if writer, isPrefixWriter := r.connection.Conn.(prefixWriter); isPrefix && isPrefixWriter {
 		_, r.err = writer.WritePrefix(r.connection.omitSentPrefix(data))
 	} else {
 		_, r.err = r.connection.Write(data)
 	}
+}
+
+// renewWriteDeadline applies the default deadline, unless r has one. Moving a timer costs 2% of a lookup, so it moves in steps.
+func (r *response) renewWriteDeadline() {
+	if !r.hasDeadline && (time.Until(r.connection.writeDeadline)-writeTimeout).Abs() > writeTimeoutTolerance {
+		_ = r.SetWriteDeadline(time.Now().Add(writeTimeout)) // A closed socket fails the write.
+	}
+	r.hasDeadline = true
 }
 
 // holdResponse moves r to its connection, unless r has a deadline: from its handler, or because it has begun.
@@ -236,7 +251,7 @@ func (r *response) finishResponse() bool {
 		r.declaredLength = r.writtenLength
 	}
 	if r.flushBuffers(nil, false) == nil && r.isChunked {
-		r.sendBytes([]byte("0\r\n\r\n"), false)
+		r.sendLastChunk()
 	}
 	responseBufferPool.Put(r.buffers)
 	r.buffers = nil

@@ -21,7 +21,7 @@ type Resumer interface {
 }
 
 // SuspendRequest lets a request wait without a goroutine or buffers. It must be the last action of a
-// handler that has set no header and written nothing. It passes a Resumer to startWait. continuation runs
+// handler that has either set no header and written nothing, or flushed a response without a Content-Length. It passes a Resumer to startWait. continuation runs
 // once, after ResumeRequest or the end of ctx. For a request of net/http, SuspendRequest blocks and calls it.
 func SuspendRequest(ctx context.Context, writer http.ResponseWriter, continuation Continuation, startWait func(Resumer)) {
 	if simple, isSimple := writer.(*response); isSimple {

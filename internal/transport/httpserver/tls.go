@@ -83,15 +83,39 @@ func (c *tlsConn) WritePrefix(plaintext []byte) (int, error) {
 	return c.Write(plaintext)
 }
 
+// canJoinWrites is false on an emulated link, which must see each write by itself.
+func (c *tlsConn) canJoinWrites() bool {
+	_, isWrapped := c.transport.Conn.(plaintextWrapper)
+	return !isWrapped
+}
+
+// writeChunk sends the bytes that precede a chunk's data, data and the chunk's end with the system calls that data alone needs.
+func (c *tlsConn) writeChunk(prefix, data []byte) error {
+	_, err := c.writeFramedBatches(prefix, data, []byte(emptyLine))
+	return err
+}
+
 func (c *tlsConn) writeBatches(plaintext []byte) (int, error) {
 	if len(plaintext) <= initialRecordSize {
 		return c.writeRecords(plaintext)
 	}
+	return c.writeFramedBatches(nil, plaintext, nil)
+}
+
+// writeFramedBatches adds prefix to the first batch of plaintext, which is not empty, and suffix to the last.
+func (c *tlsConn) writeFramedBatches(prefix, plaintext, suffix []byte) (int, error) {
 	buffer := batchBuffers.Get().(*[]byte)
 	defer batchBuffers.Put(buffer)
 	for offset := 0; offset < len(plaintext); offset += batchSize {
 		c.transport.beginBatch((*buffer)[:0])
-		_, encryptErr := c.writeRecords(plaintext[offset:min(offset+batchSize, len(plaintext))])
+		pieces := [...][]byte{prefix, plaintext[offset:min(offset+batchSize, len(plaintext))], nil}
+		if prefix = nil; offset+batchSize >= len(plaintext) {
+			pieces[2] = suffix
+		}
+		var encryptErr error
+		for index := 0; index < len(pieces) && encryptErr == nil; index++ {
+			_, encryptErr = c.writeRecords(pieces[index])
+		}
 		if err := c.transport.flushBatch(); err != nil {
 			// Records are lost, so the connection cannot continue.
 			_ = c.transport.Close()
