@@ -23,7 +23,7 @@ type Digest = [sha256.Size]byte
 type Info struct {
 	// Number is assigned by the cluster. It starts at 1 and is never reused; 0 means none.
 	Number uint64
-	// PreviousNumber is the number of the preceding saved segment, or 0. It is below Number-1
+	// PreviousNumber is the number of the preceding whole segment, or 0. It is below Number-1
 	// only after a jump above the reserved ceiling.
 	PreviousNumber uint64
 	// Discontinuity is true if the content does not continue segment PreviousNumber: uploads
@@ -36,6 +36,8 @@ type Info struct {
 	ContentType        string
 	Size               int
 	Digest             Digest
+	// PartCount is 0 if the segment was uploaded whole.
+	PartCount int `json:",omitzero"`
 	Timeline
 }
 
@@ -46,6 +48,8 @@ type Segment struct {
 	// or delivery of the segment anywhere.
 	SavedAt time.Time
 	Body    []byte
+	// Parts divide Body. They are nil if PartCount is 0.
+	Parts []PartInfo
 }
 
 // Listing describes the window of a stream.
@@ -59,6 +63,9 @@ type Listing struct {
 // Proof states that at ValidAt no segment above NewestNumber had been saved.
 type Proof struct {
 	NewestNumber uint64
+	// OpenNumber and OpenPartCount state that no part after those of that open segment had been saved. Both are 0 if none was open.
+	OpenNumber    uint64
+	OpenPartCount int
 	// Ended is true if the broadcast ended with NewestNumber.
 	Ended bool
 	// IsFinal is true if Ended, and the stream record says that the broadcaster has not returned in time.
