@@ -43,6 +43,7 @@ func BuildReport(scenario *workload.Scenario, run Run, m *Measurements, samples 
 		}
 	}
 	r.addSeries(scenario, m, samples)
+	r.AfterFault = computeFaultFigures(scenario, r.Series)
 	return r
 }
 
@@ -86,9 +87,11 @@ func (r *Report) addSeries(scenario *workload.Scenario, m *Measurements, samples
 
 // ReplicaFigures describe the replica counts over time.
 type ReplicaFigures struct {
-	MeanReplicaCount      float64 `json:"mean_replica_count"`
-	PeakRaidReplicaCount  int     `json:"peak_raid_replica_count"`
-	FinalRaidReplicaCount int     `json:"final_raid_replica_count"`
+	MeanReplicaCount float64 `json:"mean_replica_count"`
+	// PeakServerReplicaCount is the most replicas that one server has had.
+	PeakServerReplicaCount int `json:"peak_server_replica_count"`
+	PeakRaidReplicaCount   int `json:"peak_raid_replica_count"`
+	FinalRaidReplicaCount  int `json:"final_raid_replica_count"`
 	// RaidReplicaReversalCount is the number of seconds in which the raid stream lost replicas
 	// while a raid on it was arriving and its audience grew.
 	RaidReplicaReversalCount int `json:"raid_replica_reversal_count"`
@@ -103,6 +106,7 @@ func computeReplicaFigures(scenario *workload.Scenario, viewersPerReplica int, s
 	for index, sample := range samples {
 		figures.MeanReplicaCount += float64(sample.ReplicaCount) / float64(len(samples))
 		figures.PeakRaidReplicaCount = max(figures.PeakRaidReplicaCount, sample.RaidReplicaCount)
+		figures.PeakServerReplicaCount = max(figures.PeakServerReplicaCount, sample.BusiestServerReplicaCount)
 		figures.FinalRaidReplicaCount = sample.RaidReplicaCount
 		at := time.Duration(sample.Second) * time.Second
 		isArriving := slices.ContainsFunc(scenario.Events, func(event workload.Event) bool {

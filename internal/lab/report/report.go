@@ -82,6 +82,7 @@ type Report struct {
 	InitialSlotCount int     `json:"initial_occupied_slot_count"`
 	PeakSlotCount    int     `json:"peak_occupied_slot_count"`
 	ReplicaFigures
+	AfterFault FaultFigures `json:"after_fault,omitzero"`
 
 	Scaling workload.Scaling `json:"scaling"`
 	Series  []Second         `json:"series"`
@@ -99,6 +100,10 @@ type ClusterSample struct {
 	RaidReplicaCount int `json:"raid_replica_count"`
 	// BusiestServerShare is the highest ratio of reserved viewer bitrate to capacity.
 	BusiestServerShare float64 `json:"busiest_server_share"`
+	// BusiestServerReplicaCount is the most replicas on one server.
+	BusiestServerReplicaCount int `json:"busiest_server_replica_count"`
+	// CopyBytes is that of Measurements, for this second.
+	CopyBytes int64 `json:"copy_bytes"`
 }
 
 // Second is one element of the time series. Joins count in the second of their arrival.
@@ -152,7 +157,7 @@ func (r *Report) FormatSummary() string {
   joins             %.3f%% refused, %d redirects at p99
   viewers           %d dropped, %d moved, %d segments skipped; %d slots at first, %d at peak
   traffic           %d deliveries, %.4f copy bytes per byte, peak goodput %.1f%%
-  replicas          %.0f on average; raid stream %d at peak, %d at the end, %d reversals
+  replicas          %.0f on average, at most %d on a server; raid stream %d at peak, %d at the end, %d reversals
 `, r.Workload, r.Mode, r.Policy, r.Scheduler, r.Scale, r.Seed, r.WallSeconds,
 		r.Transport, r.Entry, r.InitialWindow, r.HLSShare, r.ViolationCount, r.CheckedPromises, r.ExcusedViolationCount,
 		formatPercentiles(r.RaidJoin), r.RaidJoinWorstSecondP99, r.RaidJoinWorstRegionP99,
@@ -160,9 +165,15 @@ func (r *Report) FormatSummary() string {
 		formatPercentiles(r.SpilledJoinAboveFloor), formatPercentiles(r.SavedToDelivered), r.EncodedToDelivered.P99,
 		100*r.RefusedShare, r.RedirectsPerJoinP99, r.DroppedViewerCount, r.MovedViewerCount, r.SkippedSegmentCount, r.InitialSlotCount, r.PeakSlotCount,
 		r.DeliveryCount, r.CopyBytesPerDeliveredByte, 100*r.PeakGoodputShare,
-		r.MeanReplicaCount, r.PeakRaidReplicaCount, r.FinalRaidReplicaCount, r.RaidReplicaReversalCount)
+		r.MeanReplicaCount, r.PeakServerReplicaCount, r.PeakRaidReplicaCount, r.FinalRaidReplicaCount, r.RaidReplicaReversalCount)
 	if r.FailedRegionJoinAboveFloor.Count > 0 {
 		summary += "  failed region     " + formatPercentiles(r.FailedRegionJoinAboveFloor) + " above the floor\n"
+	}
+	if r.DisplacedResume.Count > 0 {
+		summary += "  resume            " + formatPercentiles(r.DisplacedResume) + "\n"
+	}
+	if after := r.AfterFault; after != (FaultFigures{}) {
+		summary += fmt.Sprintf("  after the fault   %.2f times the copy bytes, %.2f times the busiest server's replicas\n", after.CopyBytesRatio, after.BusiestServerReplicaRatio)
 	}
 	for _, reason := range r.InvalidReasons {
 		summary += "  INVALID: " + reason + "\n"

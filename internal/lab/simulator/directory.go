@@ -46,6 +46,7 @@ type controlCounts struct {
 	ReplicaReportCount int64 `json:"replica_reports"`
 	CommandCount       int64 `json:"commands"`
 	ReplicaStartCount  int64 `json:"replica_starts"`
+	StallCount         int64 `json:"source_stalls"`
 }
 
 func (d *directory) startPolicy() {

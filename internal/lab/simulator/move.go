@@ -12,7 +12,7 @@ import (
 // moveViewers moves the established viewers of a draining replica to other servers of the region.
 func (r *replica) moveViewers(at time.Duration) {
 	for _, moved := range slices.Clone(r.slots) {
-		moved.requestMove(at, false)
+		moved.requestMove(at, placement.RouteRequest{Kind: placement.ViewerMoving})
 	}
 }
 
@@ -21,31 +21,28 @@ func (s *slot) scheduleReturn(at time.Duration) {
 	r := s.replica.server.region
 	r.scheduleCall(r, at+timeouts.SlotLease+r.drawDuration(timeouts.SlotLease), func(at time.Duration) {
 		if s.state == slotEstablished {
-			s.requestMove(at, true)
+			s.requestMove(at, placement.RouteRequest{Kind: placement.ViewerMoving, IsReturning: true})
 			s.scheduleReturn(at)
 		}
 	})
 }
 
-// requestMove lets the target reserve a slot first, so a viewer whose move fails stays.
-func (s *slot) requestMove(at time.Duration, isReturning bool) {
+// requestMove lets the target reserve a slot first, so a viewer whose move fails stays. It completes route.
+func (s *slot) requestMove(at time.Duration, route placement.RouteRequest) {
 	source, watched := s.replica.server, s.replica.stream
 	d := source.getDirectory()
 	if d == nil || s.state != slotEstablished || !s.lease.CanMove(convertTime(at)) {
 		return
 	}
 	s.lease.RequestMove(convertTime(at))
-	decision := d.routeViewer(at, placement.RouteRequest{
-		Stream: watched.location.Stream, Region: s.viewer.region.name, Kind: placement.ViewerMoving, ViewerID: s.viewer.id,
-		ExcludedServer: source.member.ID, IsReturning: isReturning,
-	})
-	target := source.region.simulation.serversByID[decision.Target]
+	route.Stream, route.Region, route.ViewerID, route.ExcludedServer = watched.location.Stream, s.viewer.region.name, s.viewer.id, source.member.ID
+	target := source.region.simulation.serversByID[d.routeViewer(at, route).Target]
 	if target == nil {
 		return
 	}
 	oneWayTime := source.region.getRoundTrip(target.region) / 2
 	source.region.scheduleCall(target.region, at+oneWayTime, func(at time.Duration) {
-		if target.state != nodeRunning || !watched.location.Live || !target.budget.AdmitViewer(placement.ViewerMoving, watched.location.BitrateBps) {
+		if target.state != nodeRunning || !watched.location.Live || !target.budget.AdmitViewer(route.Kind, watched.location.BitrateBps) {
 			return
 		}
 		reserved := target.addSlot(at, s.viewer, watched)
@@ -67,6 +64,7 @@ func (v *viewer) followMove(at time.Duration, previous, reserved *slot) {
 	if v.region.simulation.isMeasured(at) {
 		v.region.measurements.MovedViewerCount++
 	}
+	v.region.countConnection(at)
 	v.sendToSlot(at, previous.releaseSlot)
 	v.adoptSlot(at, reserved)
 	v.sendToSlot(at, func(at time.Duration) {

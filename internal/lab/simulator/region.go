@@ -42,11 +42,13 @@ type region struct {
 	// arrivals are the viewers of this region that have not arrived yet, ascending by time.
 	arrivals  []*viewer
 	freeItems []*egress.Item[transfer]
+	stalls    map[*replica]stallRecord
 
 	measurements      *report.Measurements
 	joins             []joinRecord
 	pendingJoinCount  int
 	lateDeliveryCount int64
+	sampledCopyBytes  int64 // measurements.CopyBytes at the last sample.
 	controlCounts     controlCounts
 }
 
@@ -59,6 +61,7 @@ func newRegion(s *simulation, index int) *region {
 		outboxes:     make([][]event, len(s.scenario.Regions)),
 		sentEvents:   make([][]event, len(s.scenario.Regions)),
 		measurements: report.NewMeasurements(s.scenario),
+		stalls:       make(map[*replica]stallRecord),
 	}
 	newNode := func(role cluster.Role, nodeIndex int) node {
 		id := cluster.NodeID(fmt.Sprintf("%s-%s-%d", spec.Name, role, nodeIndex))
@@ -103,6 +106,7 @@ func (r *region) startNodes() {
 		r.repeatCall(entryListInterval, r.fetchEntryList)
 	}
 	r.repeatCall(placement.SummaryInterval, r.sendSummary)
+	r.repeatCall(maintenanceInterval, r.maintainServers)
 	for _, s := range r.servers {
 		r.repeatCall(reportCheckInterval, s.sendReportIfDue)
 	}

@@ -46,6 +46,7 @@ func (q *request) sendTo(at time.Duration, target *node) {
 		return
 	}
 	if q.join.refusedBy != target {
+		home.countConnection(at)
 		policy.RecordDial(at, q.attempt)
 		at += roundTrip
 		q.reportEvent(home, at, func(at time.Duration) { policy.RecordConnect(at, q.attempt) })

@@ -59,15 +59,25 @@ func (v *viewer) computeRemoteFloor(redirectRoundTrip time.Duration, target *reg
 	}, v.stream.segmentBytes)
 }
 
+// countConnection records that a viewer of r has begun to open a connection to a running or paused node.
+func (r *region) countConnection(at time.Duration) {
+	if r.simulation.isMeasured(at) {
+		r.measurements.Seconds[at/time.Second].ConnectionCount++
+	}
+}
+
 // sampleCluster runs at a barrier.
 func (s *simulation) sampleCluster() report.ClusterSample {
 	sample := report.ClusterSample{Second: int(s.now/time.Second) - 1}
 	raidStream := s.scenario.FindRaidStream()
 	for _, r := range s.regions {
+		sample.CopyBytes += r.measurements.CopyBytes - r.sampledCopyBytes
+		r.sampledCopyBytes = r.measurements.CopyBytes
 		for _, candidate := range r.servers {
 			load := candidate.budget.GetLoad()
 			sample.ViewerCount += load.ViewerCount
 			sample.ReplicaCount += len(candidate.replicas)
+			sample.BusiestServerReplicaCount = max(sample.BusiestServerReplicaCount, len(candidate.replicas))
 			sample.BusiestServerShare = max(sample.BusiestServerShare, float64(load.ViewerBps)/float64(candidate.member.CapacityBps))
 			if held := candidate.replicas[raidStream]; held != nil {
 				sample.RaidReplicaCount++
@@ -100,6 +110,7 @@ func (s *simulation) buildReport(wallTime time.Duration) *report.Report {
 		control.ReplicaReportCount += r.controlCounts.ReplicaReportCount
 		control.CommandCount += r.controlCounts.CommandCount
 		control.ReplicaStartCount += r.controlCounts.ReplicaStartCount
+		control.StallCount += r.controlCounts.StallCount
 	}
 	run := s.options.Policy.NewRun(report.ModeSim)
 	run.Access = s.options.Access

@@ -56,6 +56,7 @@ func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 	}
 	load.CopyBytes = copyBytes
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
+	load.ServerReplicaCount = load.ReplicaCount
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps
 	load.RepairAge = time.Duration(gauges[metricRepairAge] * float64(time.Second))
 	return nil

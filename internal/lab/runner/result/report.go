@@ -140,6 +140,7 @@ func (m *Merger) listClusterSamples() []report.ClusterSample {
 		samples[second] = report.ClusterSample{
 			Second: second, ViewerCount: load.ViewerCount, ReplicaCount: load.ReplicaCount, BusiestServerShare: load.ReservedShare,
 			AudienceSize: load.AudienceSize, RaidViewerCount: raid.ViewerCount, RaidReplicaCount: raid.ReplicaCount,
+			BusiestServerReplicaCount: load.ServerReplicaCount, CopyBytes: load.CopyBytes,
 		}
 	}
 	return samples

@@ -32,6 +32,8 @@ type Load struct {
 	// ViewerCount is the number of slots of a server.
 	ViewerCount  int `json:",omitempty"`
 	ReplicaCount int `json:",omitempty"`
+	// ServerReplicaCount is the ReplicaCount of one server. AddLoad keeps the highest.
+	ServerReplicaCount int `json:",omitempty"`
 	// UnrepairedCount is the number of window segments that have no second copy.
 	UnrepairedCount int `json:",omitempty"`
 	// RepairAge is the age of the oldest unfinished repair. AddLoad keeps the highest.
@@ -55,6 +57,7 @@ func (l *Load) AddLoad(other Load) {
 	l.CopyBytes += other.CopyBytes
 	l.ViewerCount += other.ViewerCount
 	l.ReplicaCount += other.ReplicaCount
+	l.ServerReplicaCount = max(l.ServerReplicaCount, other.ServerReplicaCount)
 	l.UnrepairedCount += other.UnrepairedCount
 	l.RepairAge = max(l.RepairAge, other.RepairAge)
 	l.ReservedShare = max(l.ReservedShare, other.ReservedShare)
