@@ -1,32 +1,44 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/lab/realnet/peerraid"
 )
+
+const kernelInitialWindow = 10
 
 type peerRaidCommand struct {
 	peerraid.Options `embed:""`
 
 	Bitlark        string          `help:"The bitlark binary." default:"bitlark"`
-	BalanceFactors []int           `help:"Values of HAProxy's hash-balance-factor." default:"110,150"`
+	BalanceFactors []int           `help:"Values of HAProxy's hash-balance-factor. An empty list omits the peer." default:"110,150"`
 	CacheLock      bool            `help:"Let nginx coalesce concurrent misses." default:"true" negatable:""`
 	MaxPollDelay   []time.Duration `help:"Each of HAProxy's viewers asks for new segments a random part of this time late. One run for each value." default:"2s"`
 	Seeds          []uint64        `help:"One run of each stack for each seed." default:"1,2,3"`
 }
 
-func (c peerRaidCommand) Run(ctx context.Context) error {
+func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	for _, program := range []string{c.Bitlark, "haproxy", "nginx"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return err
 		}
 	}
 	names, stacks := []string{"Bitlark"}, []peerraid.Stack{&peerraid.Bitlark{Executable: c.Bitlark}}
+	// Without TCP flags, the peer has what Linux and its packages set.
+	peerOptions := c.Options
+	peerOptions.CongestionControl = cmp.Or(c.CongestionControl, "cubic")
+	if !slices.ContainsFunc(parsed.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == "initial-window" }) {
+		peerOptions.InitialWindow = kernelInitialWindow
+	}
 	for _, factor := range c.BalanceFactors {
 		if factor <= 100 {
 			return fmt.Errorf("balance-factors has %d, expected more than 100", factor)
@@ -40,21 +52,25 @@ func (c peerRaidCommand) Run(ctx context.Context) error {
 		}
 	}
 	fmt.Print("Times in ms. Lag is from the encoder to a viewer's last byte.\n\n",
-		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Deliveries | Late packets | Longest stall |\n|---|---|---|---|---|---|---|---|---|---|\n")
+		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Later segment p50 | p99 | Deliveries | Late packets | Longest stall |\n|---|---|---|---|---|---|---|---|---|---|---|---|\n")
 	for _, seed := range c.Seeds {
 		for index, stack := range stacks {
 			directory, err := os.MkdirTemp("", "bitlark-peer-raid-")
 			if err != nil {
 				return err
 			}
-			result, err := peerraid.RunRaid(ctx, c.Options, stack, seed, directory)
+			options := peerOptions
+			if index == 0 {
+				options = c.Options
+			}
+			result, err := peerraid.RunRaid(ctx, options, stack, seed, directory)
 			if err != nil {
 				return fmt.Errorf("run %s, with logs in %s: %w", names[index], directory, err)
 			}
 			joins, lags := &result.RaidJoins, &result.Lags
-			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %d | %.1f%% | %d |\n", names[index], seed,
+			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %v | %v | %d | %.1f%% | %d |\n", names[index], seed,
 				joins.ComputeQuantile(0.5), joins.ComputeQuantile(0.9), joins.ComputeQuantile(0.99),
-				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), lags.GetCount(),
+				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), result.Transfers.ComputeQuantile(0.5), result.Transfers.ComputeQuantile(0.99), lags.GetCount(),
 				result.Forwarder.ComputeLatePercent(), result.Forwarder.MaxLateness.Milliseconds())
 			if err := os.RemoveAll(directory); err != nil {
 				return err

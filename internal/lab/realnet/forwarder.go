@@ -1,8 +1,10 @@
 package realnet
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"syscall"
 	"time"
 )
@@ -17,8 +19,7 @@ const (
 	// offloadHeaderBytes is the virtio-net header before each packet.
 	offloadHeaderBytes = 10
 	bufferBytes        = offloadHeaderBytes + MaxBurstPackets*mtuBytes
-	// accessBufferDuration is the drop-tail buffer of a client's link.
-	accessBufferDuration = 100 * time.Millisecond
+	defaultClientQueue = 100 * time.Millisecond
 
 	slotDuration = 200 * time.Microsecond
 	readsPerPass = 64
@@ -59,6 +60,8 @@ type forwarder struct {
 	delay        time.Duration
 	byteDuration float64 // Nanoseconds per payload byte on a client's link.
 	lossShare    float64
+	clientQueue  time.Duration
+	portMask     uint16 // Ports that are equal under it share a link.
 
 	slots       [][]delayedPacket // A timing wheel.
 	nextSlot    int64
@@ -68,13 +71,18 @@ type forwarder struct {
 }
 
 func newForwarder(descriptors [2]int, options Options) *forwarder {
-	delay := options.RoundTrip / 2
+	delay, clientQueue, portMask := options.RoundTrip/2, cmp.Or(options.ClientQueue, defaultClientQueue), uint16(math.MaxUint16)
+	if options.SharesClientLink {
+		portMask = 0
+	}
 	return &forwarder{
 		descriptors:  descriptors,
 		delay:        delay,
+		clientQueue:  clientQueue,
+		portMask:     portMask,
 		lossShare:    options.LossShare,
 		byteDuration: 8 * float64(time.Second) / float64(options.ClientRateBps),
-		slots:        make([][]delayedPacket, (delay+2*accessBufferDuration)/slotDuration),
+		slots:        make([][]delayedPacket, (delay+clientQueue+defaultClientQueue)/slotDuration),
 	}
 }
 
@@ -106,8 +114,8 @@ func (f *forwarder) readPackets(side int, now time.Duration) (packetCount int) {
 		packet := delayedPacket{data: buffer[:length], sideTo: 1 - side, arriveAt: now + f.delay}
 		if side == routerSide {
 			// The destination port, after an IPv4 header without options.
-			linkFreeAt := &f.linkFreeAt[binary.BigEndian.Uint16(buffer[offloadHeaderBytes+22:])]
-			if *linkFreeAt > now+accessBufferDuration {
+			linkFreeAt := &f.linkFreeAt[binary.BigEndian.Uint16(buffer[offloadHeaderBytes+22:])&f.portMask]
+			if *linkFreeAt > now+f.clientQueue {
 				f.statistics.DroppedPacketCount++
 				continue
 			}

@@ -1,6 +1,7 @@
 package realnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -15,6 +16,8 @@ const (
 	clientAddress = "198.18.1.1"
 	maxHostCount  = 253
 	queueCount    = 4
+	// defaultCongestionControl is that of Linux distributions.
+	defaultCongestionControl = "cubic"
 	// ethernetHeaderBytes is counted by tc besides the IP packet.
 	ethernetHeaderBytes = 14
 )
@@ -25,7 +28,12 @@ type Options struct {
 	RoundTrip time.Duration
 	// ClientRateBps is the downstream payload rate of each client connection.
 	ClientRateBps int64
-	// CongestionControl is the algorithm of every TCP sender, such as cubic or bbr.
+	// ClientQueue is the drop-tail buffer of a client's link, as the time that the link needs for it. 0 means 100 ms.
+	ClientQueue time.Duration
+	// SharesClientLink puts all client connections on one link, instead of one for each.
+	SharesClientLink bool
+	// CongestionControl is the algorithm of every TCP sender, such as cubic or bbr. If it is empty, a host's socket may choose its
+	// own towards clients, and gets Reno if it does not. All other senders then use CUBIC.
 	CongestionControl string
 	// BurstPackets, from 1 to MaxBurstPackets, is how many packets a sender's segmentation offload
 	// joins. The forwarder keeps time up to about 0.3 Gbit/s with 1, and 2.5 Gbit/s with 8.
@@ -82,7 +90,11 @@ func (n *Network) connectClients(ctx context.Context) (err error) {
 	if n.Clients, err = NewNamespace(); err != nil {
 		return err
 	}
-	for range queueCount {
+	forwarderCount := queueCount
+	if n.options.SharesClientLink { // A link belongs to one forwarder.
+		forwarderCount = 1
+	}
+	for range forwarderCount {
 		var descriptors [2]int
 		for side, namespace := range []*Namespace{routerSide: n.router, clientSide: n.Clients} {
 			if descriptors[side], err = openTunnelQueue(namespace.file, "tunnel"); err != nil {
@@ -98,7 +110,7 @@ func (n *Network) connectClients(ctx context.Context) (err error) {
 		return err
 	}
 	if err := n.Clients.RunCommands(startTunnel, "ip address add "+clientAddress+" dev tunnel",
-		"ip route add default dev tunnel congctl "+n.options.CongestionControl); err != nil {
+		"ip route add default dev tunnel congctl "+cmp.Or(n.options.CongestionControl, defaultCongestionControl)); err != nil {
 		return err
 	}
 	for _, forwarder := range n.forwarders {
@@ -123,12 +135,16 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 		len(n.hosts), host.GetPath())); err != nil {
 		return nil, err
 	}
-	routeOptions := fmt.Sprintf(" congctl %s initcwnd %d", n.options.CongestionControl, n.options.InitialWindow)
+	clientRouteOptions := fmt.Sprintf(" initcwnd %d", n.options.InitialWindow)
+	hostRouteOptions := clientRouteOptions + " congctl " + cmp.Or(n.options.CongestionControl, defaultCongestionControl)
+	if n.options.CongestionControl != "" {
+		clientRouteOptions = hostRouteOptions
+	}
 	commands := []string{
 		"ip address add " + host.IP + "/24 dev uplink noprefixroute",
 		fmt.Sprintf("ip link set uplink gso_max_segs %d up", n.options.BurstPackets),
-		"ip route add 198.18.0.0/24 dev uplink" + routeOptions,
-		"ip route add default via " + routerAddress + routeOptions,
+		"ip route add 198.18.0.0/24 dev uplink" + hostRouteOptions,
+		"ip route add default via " + routerAddress + clientRouteOptions,
 	}
 	if rateBps > 0 {
 		wireBps := rateBps * (mtuBytes + ethernetHeaderBytes) / segmentPayloadBytes
@@ -139,6 +155,8 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 		return nil, err
 	}
 	return host, host.SetParameters(map[string]string{
+		// Only Reno is certain to be allowed as a namespace's default, and the machine's own may be BBR.
+		"ipv4/tcp_congestion_control":    "reno",
 		"ipv4/tcp_slow_start_after_idle": "0",
 		"ipv4/tcp_min_tso_segs":          strconv.Itoa(n.options.BurstPackets),
 		// All clients have one address, and must not inherit each other's slow-start threshold.

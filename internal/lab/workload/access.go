@@ -20,14 +20,14 @@ const maxInitialWindow = 1000
 type Access struct {
 	Transport     string  `json:"transport" default:"tls" enum:"tls,plain" help:"Transport of every client: tls (a full TLS 1.3 handshake for each connection) or plain."`
 	Entry         string  `json:"entry" default:"servers" enum:"servers,directories" help:"Where a join starts: at servers of an entry list, or at directories."`
-	InitialWindow int     `json:"initial_window" default:"32" placeholder:"PACKETS" help:"Initial congestion window of the nodes."`
+	InitialWindow int     `json:"initial_window" default:"64" placeholder:"PACKETS" help:"Initial congestion window of the nodes."`
 	HLSShare      float64 `json:"hls_share" name:"hls-share" default:"0" help:"Share of the viewers that send a stock HLS player's requests."`
 	ExactJoins    bool    `json:"exact_joins,omitzero" help:"Viewers omit max_stale, so each join asks the stream's holders for the newest number."`
 }
 
 // NewDefaultAccess returns the defaults of the flags.
 func NewDefaultAccess() Access {
-	return Access{Transport: TransportTLS, Entry: EntryServers, InitialWindow: 32}
+	return Access{Transport: TransportTLS, Entry: EntryServers, InitialWindow: 64}
 }
 
 // ValidateAccess returns an error that names the first invalid flag.

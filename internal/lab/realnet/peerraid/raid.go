@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/host/subprocess"
@@ -48,7 +49,7 @@ type Options struct {
 	RaidViewers       int           `help:"Viewers that join one more stream, which had none." default:"160"`
 	RaidDuration      time.Duration `help:"Period over which they arrive." default:"10s"`
 	Raids             int           `help:"Consecutive raids, each on a new stream." default:"7"`
-	CongestionControl string        `help:"Congestion control of all senders." default:"cubic"`
+	CongestionControl string        `help:"Congestion control of all senders of both stacks. Default: Bitlark's servers choose theirs, and all others use CUBIC."`
 	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
 }
 
@@ -69,7 +70,9 @@ type Result struct {
 	RaidJoins report.Histogram
 	// Lags is the time from the end of a segment at the encoder to its last byte at a viewer, for
 	// segments that follow the arrival, from the start of the raid.
-	Lags      report.Histogram
+	Lags report.Histogram
+	// Transfers is the time from the headers of those segments to their last byte, plus the round trip of a request.
+	Transfers report.Histogram
 	Forwarder realnet.ForwarderStatistics
 }
 
@@ -208,7 +211,8 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 	isRaid, lastIndex := stream >= r.Streams, -1
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	err := stack.watchStream(ctx, r, stream, transport, func(body []byte) error {
+	timed := &timedTransport{Transport: transport}
+	err := stack.watchStream(ctx, r, stream, timed, func(body []byte) error {
 		now := time.Now()
 		spec, isIntact := linksim.ParseBody(body)
 		if !isIntact || int(spec.Series) != stream || int(spec.Index) <= lastIndex {
@@ -221,6 +225,7 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 			time.AfterFunc(time.Until(r.computeLeaveTime(stream)), leave)
 		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
 			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
+			r.result.Transfers.RecordDuration(now.Sub(*timed.respondedAt.Load())+linksim.ClientRoundTrip, 1)
 		}
 		lastIndex = int(spec.Index)
 		return nil
@@ -234,6 +239,20 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		return nil
 	}
 	return err
+}
+
+// timedTransport records when the headers of the latest segment arrived.
+type timedTransport struct {
+	*http.Transport
+	respondedAt atomic.Pointer[time.Time]
+}
+
+func (t *timedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		t.respondedAt.Store(new(time.Now()))
+	}
+	return response, err
 }
 
 // computeRaidStart returns the time from startedAt to the raid on stream.

@@ -18,7 +18,7 @@ func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 func TestEachStackServesEveryRaidViewer(t *testing.T) {
 	options := Options{
 		Servers: 2, ServerMbps: 100, SegmentBytes: 20_000, Streams: 2, Viewers: 4,
-		Raids: 1, RaidViewers: 6, RaidDuration: time.Second, CongestionControl: "cubic", Access: workload.NewDefaultAccess(),
+		Raids: 1, RaidViewers: 6, RaidDuration: time.Second, Access: workload.NewDefaultAccess(),
 	}
 	for name, test := range map[string]struct {
 		stack    Stack
