@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"bitlark.example/bitlark/internal/transport/hedgeddial"
 )
 
 // connectionAttemptDelay is the wait for one address before the next is dialed too, as in Happy Eyeballs.
@@ -78,44 +80,13 @@ func (r *addressRotation) dialNextAddress(ctx context.Context, network, address 
 	}
 	addresses := slices.Concat(preferred, others)
 	r.setLastAddress(host, addresses[0])
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		address    netip.Addr
-		connection net.Conn
-		err        error
+	connection, index, err := hedgeddial.RaceDials(ctx, len(addresses), connectionAttemptDelay, func(ctx context.Context, index int) (net.Conn, error) {
+		return r.dial(ctx, network, net.JoinHostPort(addresses[index].String(), port))
+	})
+	if err == nil {
+		r.setLastAddress(host, addresses[index])
 	}
-	results, hasReturned := make(chan result), make(chan struct{})
-	defer close(hasReturned)
-	var failures []error
-	for startedCount := 0; len(failures) < len(addresses); {
-		var nextStart <-chan time.Time
-		if startedCount < len(addresses) {
-			go func(dialed netip.Addr) {
-				connection, err := r.dial(ctx, network, net.JoinHostPort(dialed.String(), port))
-				select {
-				case results <- result{dialed, connection, err}:
-				case <-hasReturned:
-					if err == nil {
-						connection.Close()
-					}
-				}
-			}(addresses[startedCount])
-			startedCount, nextStart = startedCount+1, time.After(connectionAttemptDelay)
-		}
-		select {
-		case <-nextStart:
-		case dialed := <-results:
-			if dialed.err == nil {
-				r.setLastAddress(host, dialed.address)
-				return dialed.connection, nil
-			}
-			if failures = append(failures, dialed.err); ctx.Err() != nil {
-				return nil, dialed.err
-			}
-		}
-	}
-	return nil, failures[0]
+	return connection, err
 }
 
 func (r *addressRotation) setLastAddress(host string, address netip.Addr) {

@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+
+	"bitlark.example/bitlark/internal/transport/hedgeddial"
 )
 
 type requestContextKey struct{}
@@ -19,12 +21,14 @@ type viewerTransport struct {
 
 // NewViewerTransport returns a clone of base on which a canceled request also ends its handshake.
 // An http.Transport completes that handshake for later use, which adds load to a slow node.
+// A TCP handshake without an answer after 60 ms gets a second dial, and the first connection wins.
 func NewViewerTransport(base *http.Transport) http.RoundTripper {
 	transport := base.Clone()
 	dial, dialTLS := transport.DialContext, transport.DialTLSContext
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
+	dial = hedgeDials(dial)
 	if dialTLS == nil {
 		dialTLS = func(ctx context.Context, network, address string) (net.Conn, error) {
 			socket, err := dial(ctx, network, address)
@@ -47,6 +51,12 @@ func NewViewerTransport(base *http.Transport) http.RoundTripper {
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+func hedgeDials(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return hedgeddial.HedgeDial(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, network, address) })
+	}
+}
 
 func bindToRequest(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {

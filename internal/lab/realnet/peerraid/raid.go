@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/hedgeddial"
 )
 
 const (
@@ -206,7 +208,10 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 	if !timing.SleepFor(ctx, time.Until(arriveAt)) {
 		return ctx.Err()
 	}
-	transport := realnet.NewTransport(r.network.Clients.Dial, r.identity)
+	// The viewers of every stack hedge their dials, as the Go client's default transport does.
+	transport := realnet.NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
+		return hedgeddial.HedgeDial(ctx, func(ctx context.Context) (net.Conn, error) { return r.network.Clients.Dial(ctx, address) })
+	}, r.identity)
 	defer transport.CloseIdleConnections()
 	isRaid, lastIndex := stream >= r.Streams, -1
 	ctx, leave := context.WithCancel(ctx)
