@@ -22,7 +22,7 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 	r.becomeOrigin(location, now)
 	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
 	if provenAt := r.getProofTime(); r.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
-		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body}
+		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body, Parts: saved.Parts}
 	}
 	r.addSegment(saved, now)
 	h.warmer.sample.Store(saved)

@@ -103,7 +103,12 @@ func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicap
 }
 
 func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *replicapb.Segment {
+	var parts []*replicapb.Part
+	for _, part := range sent.Parts {
+		parts = append(parts, encodePart(part))
+	}
 	return &replicapb.Segment{
+		Parts:               parts,
 		Stream:              stream,
 		Number:              sent.Number,
 		PreviousNumber:      sent.PreviousNumber,
@@ -120,20 +125,27 @@ func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *re
 
 // decodeSegment returns false if body does not have the digest in header.
 func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Time) (*segment.Segment, bool) {
-	digest := sha256.Sum256(body)
-	return &segment.Segment{
-		Info: segment.Info{
-			Number:             header.Number,
-			PreviousNumber:     header.PreviousNumber,
-			Discontinuity:      header.Discontinuity,
-			DiscontinuityCount: header.DiscontinuityCount,
-			Duration:           time.Duration(header.DurationNanoseconds),
-			ContentType:        string(header.ContentType),
-			Size:               len(body),
-			Digest:             digest,
-			Timeline:           segmentpb.DecodeTimeline(header.Timeline),
-		},
-		SavedAt: h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now)),
-		Body:    body,
-	}, bytes.Equal(digest[:], header.Digest)
+	decoded := &segment.Segment{Info: decodeInfo(header), SavedAt: h.decodeSaveTime(header, now), Body: body}
+	decoded.Size, decoded.Digest, decoded.PartCount = len(body), sha256.Sum256(body), len(header.Parts)
+	for _, part := range header.Parts {
+		decoded.Parts = append(decoded.Parts, decodePart(part))
+	}
+	return decoded, bytes.Equal(decoded.Digest[:], header.Digest)
+}
+
+// decodeInfo omits the fields that follow from the payload.
+func decodeInfo(header *replicapb.Segment) segment.Info {
+	return segment.Info{
+		Number:             header.Number,
+		PreviousNumber:     header.PreviousNumber,
+		Discontinuity:      header.Discontinuity,
+		DiscontinuityCount: header.DiscontinuityCount,
+		Duration:           time.Duration(header.DurationNanoseconds),
+		ContentType:        string(header.ContentType),
+		Timeline:           segmentpb.DecodeTimeline(header.Timeline),
+	}
+}
+
+func (h *Hub) decodeSaveTime(header *replicapb.Segment, now time.Time) time.Time {
+	return h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now))
 }

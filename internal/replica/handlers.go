@@ -51,7 +51,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		if relay := control.Relay; relay.GetRoute() != nil {
 			r.startRelay(decodeLocation(stream, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
 		}
-		r.handleSubscribe(from, kind.SubscribeAfter, now)
+		r.handleSubscribe(from, kind.SubscribeAfter, partPosition{control.OpenNumber, int(control.OpenPartCount)}, now)
 	case *replicapb.Control_Unsubscribe:
 		h.updateReplica(stream, func(r *Replica) { r.removeSubscriber(from) })
 	case *replicapb.Control_Reject:
@@ -107,15 +107,32 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 	}
 	h.metrics.receivedBytes.Add(float64(len(body)))
 	now := time.Now()
-	received, intact := h.decodeSegment(header, body, now)
-	if !intact {
+	if header.Part != nil {
+		h.handlePart(from, header, body, now)
+		return
+	}
+	if header.OmittedPartCount > 0 {
+		var isComplete bool
+		if body, isComplete = h.joinOmittedParts(header, body); !isComplete {
+			return
+		}
+	}
+	received, isIntact := h.decodeSegment(header, body, now)
+	h.acceptPayload(from, header, isIntact, now, func(r *Replica) { r.addSegment(received, now) })
+}
+
+// acceptPayload calls add with the lock of a started replica, or replaces a source whose payload has a wrong digest.
+func (h *Hub) acceptPayload(from cluster.NodeID, header *replicapb.Segment, isIntact bool, now time.Time, add func(r *Replica)) {
+	if !isIntact {
 		h.options.Logger.Warn("replica segment has a wrong digest", "stream", header.Stream, "number", header.Number, "peer", from)
 	}
 	h.updateReplica(header.Stream, func(r *Replica) {
-		if !intact {
+		if !isIntact {
+			r.open = nil // Its parts may be the cause.
+			r.publishSnapshot(false)
 			r.failSource(from, reasonCorrupt, now)
 		} else if r.isStarted() {
-			r.addSegment(received, now)
+			add(r)
 		}
 	})
 }

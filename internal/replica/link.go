@@ -148,8 +148,7 @@ func (l *link) openSegmentConnection() {
 }
 
 func (l *link) sendSegment(stream string, sent *segment.Segment) {
-	l.isWarm.Store(true)
-	l.sendPayload(encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body)
+	l.sendRemainder(stream, sent, 0)
 }
 
 // sendPayload sends one message on the segment connection. The peer discards one with an empty header.

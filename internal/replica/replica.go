@@ -28,6 +28,8 @@ type Snapshot struct {
 	// Segments are the recent segments in ascending order. It is empty before the first arrives,
 	// and can omit a segment between two others; FetchSegment returns that one.
 	Segments []*segment.Segment
+	// Open is nil, or has a number above all of Segments.
+	Open *OpenSegment
 	// Ended is true if the broadcast has ended and Segments ends with its last segment.
 	Ended bool
 	// IsFinal is true if Ended, and playlists have EXT-X-ENDLIST.
@@ -37,6 +39,8 @@ type Snapshot struct {
 	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
 	// on a proof that follows none or an outdated one. It is not closed on each proof.
 	Changed <-chan struct{}
+	// PartsChanged is closed together with Changed, and on a change of Open.
+	PartsChanged <-chan struct{}
 }
 
 // GetNewest returns nil if the snapshot has no segment.
@@ -65,10 +69,10 @@ type Replica struct {
 	currentAt atomic.Pointer[time.Time]
 	draining  atomic.Bool
 
-	mu       sync.Mutex // Guards the fields below.
-	changed  chan struct{}
-	location cluster.StreamLocation
-	removed  bool
+	mu                    sync.Mutex // Guards the fields below.
+	changed, partsChanged chan struct{}
+	location              cluster.StreamLocation
+	removed               bool
 
 	isOrigin       bool
 	publishedAt    time.Time
@@ -77,6 +81,7 @@ type Replica struct {
 	lingersUntil   time.Time
 
 	segments []retainedSegment // Ascending by number.
+	open     *OpenSegment
 	// proof is the best proof whose segment has arrived, and pendingProofs wait for theirs.
 	proof         segment.Proof
 	pendingProofs []segment.Proof
@@ -95,12 +100,13 @@ type Replica struct {
 
 func newReplica(hub *Hub, stream string) *Replica {
 	r := &Replica{
-		hub:         hub,
-		stream:      stream,
-		started:     make(chan struct{}),
-		changed:     make(chan struct{}),
-		subscribers: make(map[cluster.NodeID]*subscriber),
-		fetches:     make(map[uint64]*fetch),
+		hub:          hub,
+		stream:       stream,
+		started:      make(chan struct{}),
+		changed:      make(chan struct{}),
+		partsChanged: make(chan struct{}),
+		subscribers:  make(map[cluster.NodeID]*subscriber),
+		fetches:      make(map[uint64]*fetch),
 	}
 	r.currentAt.Store(&time.Time{})
 	r.publishSnapshot(false)
@@ -211,14 +217,14 @@ func (r *Replica) removeFromHub(now time.Time) {
 	r.removed = true
 	r.hub.replicas.Delete(r.stream)
 	r.hub.metrics.replicas.Dec()
-	r.segments = nil
+	r.segments, r.open = nil, nil
 	r.publishSnapshot(false)
 }
 
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Ended: r.hasEnded()}
+	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Open: r.open, Ended: r.hasEnded()}
 	for index, retained := range r.segments {
 		if next.Segments[index] = retained.Segment; !r.wasNewestAtResume(index) {
 			next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
@@ -227,11 +233,16 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 	if next.Ended {
 		next.EndProvenAt, next.IsFinal = r.getProofTime(), r.proof.IsFinal
 	}
-	if previous := r.GetSnapshot(); previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)) {
+	previous := r.GetSnapshot()
+	if isChanged = previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)); isChanged {
 		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())
 		r.changed = make(chan struct{})
 	}
-	next.Changed = r.changed
+	if isChanged || previous != nil && previous.Open != next.Open {
+		defer r.announceParts(r.partsChanged, previous, next)
+		r.partsChanged = make(chan struct{})
+	}
+	next.Changed, next.PartsChanged = r.changed, r.partsChanged
 	r.snapshot.Store(next)
 	// A reader that sees this proof must also see the segment that it names.
 	r.publishCurrentAt()

@@ -60,6 +60,7 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 		return
 	}
 	r.upstream.progressAt = now
+	r.discardParts(added.Number)
 	r.forwardSegment(added)
 
 	proofChanged := false

@@ -22,6 +22,7 @@ type subscriber struct {
 	subscribedAt time.Time
 	// newestNumber is the newest segment that the subscriber holds or was sent.
 	newestNumber uint64
+	parts        partPosition
 	// prefetchedNumbers were fetched at prefetchedAt because of needsPredecessors.
 	needsPredecessors bool
 	prefetchedNumbers []uint64
@@ -41,12 +42,12 @@ func (r *Replica) hasCapacityFor(id cluster.NodeID) bool {
 	return len(r.subscribers) == 0 || r.subscribers[id] != nil || self.CapacityBps == 0 || r.hub.GetCopyBps()+r.location.BitrateBps <= self.CapacityBps
 }
 
-func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, now time.Time) {
+func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts partPosition, now time.Time) {
 	if !r.canServe(from) || !r.hasCapacityFor(from) {
 		r.rejectSubscriber(from)
 		return
 	}
-	added := &subscriber{link: r.hub.getLink(from), subscribedAt: now, newestNumber: afterNumber}
+	added := &subscriber{link: r.hub.getLink(from), subscribedAt: now, newestNumber: afterNumber, parts: parts}
 	r.subscribers[from] = added
 	r.updateCopyBps()
 	if !r.isStarted() {
@@ -60,6 +61,7 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, now t
 	for _, retained := range missing {
 		r.sendNewSegment(added, retained.Segment)
 	}
+	r.sendNewParts(added)
 	// A duplicate passes slow start while the subscriber waits for the next segment.
 	if len(r.segments) > 0 && !added.link.isWarm.Load() {
 		added.link.sendSegment(r.stream, r.segments[len(r.segments)-1].Segment)
@@ -109,7 +111,11 @@ func (r *Replica) forwardSegment(forwarded *segment.Segment) {
 func (r *Replica) sendNewSegment(target *subscriber, sent *segment.Segment) {
 	if sent.Number > target.newestNumber {
 		target.newestNumber = sent.Number
-		target.link.sendSegment(r.stream, sent)
+		if target.parts.number == sent.Number {
+			target.link.sendRemainder(r.stream, sent, target.parts.count)
+		} else {
+			target.link.sendSegment(r.stream, sent)
+		}
 		r.sendPredecessors(target)
 	}
 }

@@ -25,6 +25,7 @@ func (h *Hub) ApplyTakedown(stream string, epoch, lastNumber uint64) {
 	}
 	h.updateReplica(stream, func(r *Replica) {
 		r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool { return retained.Number <= lastNumber })
+		r.discardParts(lastNumber)
 		r.pendingProofs = slices.DeleteFunc(r.pendingProofs, func(pending segment.Proof) bool { return pending.NewestNumber <= lastNumber })
 		if len(r.segments) == 0 && r.isStarted() && r.location.Epoch <= epoch {
 			r.proof, r.reportedLiveAt = segment.Proof{Ended: true, ValidAt: h.clock.convertToHubTime(time.Now())}, time.Time{}

@@ -131,7 +131,11 @@ func (r *Replica) requestProof() {
 }
 
 func (r *Replica) encodeSubscription(relay *replicapb.Relay) *replicapb.Control {
-	return &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay}
+	openNumber := r.open.GetNumber()
+	return &replicapb.Control{
+		Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
+		OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
+	}
 }
 
 // recordFailure notes a failure of the current source.

@@ -130,7 +130,10 @@ type Control struct {
 	//	*Control_NewestAnswer
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// With subscribe_after or probe: the receiver is asked as a gateway.
-	Relay         *Relay `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay *Relay `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
+	// With subscribe_after: the subscriber holds the first open_part_count parts of the segment open_number.
+	OpenNumber    uint64 `protobuf:"varint,30,opt,name=open_number,json=openNumber,proto3" json:"open_number,omitempty"`
+	OpenPartCount uint32 `protobuf:"varint,31,opt,name=open_part_count,json=openPartCount,proto3" json:"open_part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,20 @@ func (x *Control) GetRelay() *Relay {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *Control) GetOpenNumber() uint64 {
+	if x != nil {
+		return x.OpenNumber
+	}
+	return 0
+}
+
+func (x *Control) GetOpenPartCount() uint32 {
+	if x != nil {
+		return x.OpenPartCount
+	}
+	return 0
 }
 
 type isControl_Kind interface {
@@ -878,10 +895,15 @@ type Segment struct {
 	Digest          []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	ReceiverClockId uint64 `protobuf:"fixed64,9,opt,name=receiver_clock_id,json=receiverClockId,proto3" json:"receiver_clock_id,omitempty"`
 	// A lower bound on the receiver's clock.
-	SavedAt       int64               `protobuf:"zigzag64,10,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
-	Timeline      *segmentpb.Timeline `protobuf:"bytes,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SavedAt  int64               `protobuf:"zigzag64,10,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`
+	Timeline *segmentpb.Timeline `protobuf:"bytes,11,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// If present, the payload is only this part of an open segment, and saved_at is that of the part.
+	Part *Part `protobuf:"bytes,12,opt,name=part,proto3" json:"part,omitempty"`
+	// The parts of a whole segment. The payload lacks the first omitted_part_count, which the receiver has.
+	Parts            []*Part `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
+	OmittedPartCount uint32  `protobuf:"varint,14,opt,name=omitted_part_count,json=omittedPartCount,proto3" json:"omitted_part_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -991,6 +1013,120 @@ func (x *Segment) GetTimeline() *segmentpb.Timeline {
 	return nil
 }
 
+func (x *Segment) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Segment) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Segment) GetOmittedPartCount() uint32 {
+	if x != nil {
+		return x.OmittedPartCount
+	}
+	return 0
+}
+
+// Part is segment.PartInfo.
+type Part struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Rendition           uint32                 `protobuf:"varint,1,opt,name=rendition,proto3" json:"rendition,omitempty"`
+	Index               uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	DurationNanoseconds int64                  `protobuf:"varint,3,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	Size                uint32                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Digest              []byte                 `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsIndependent       bool                   `protobuf:"varint,6,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
+	IsLast              bool                   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Part) GetRendition() uint32 {
+	if x != nil {
+		return x.Rendition
+	}
+	return 0
+}
+
+func (x *Part) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Part) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
+func (x *Part) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Part) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Part) GetIsIndependent() bool {
+	if x != nil {
+		return x.IsIndependent
+	}
+	return false
+}
+
+func (x *Part) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
@@ -1002,7 +1138,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
 	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12'\n" +
-	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\xcb\x04\n" +
+	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\x94\x05\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -1018,7 +1154,10 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x01(\bH\x00R\bprefetch\x12A\n" +
 	"\fnewest_query\x18\f \x01(\v2\x1c.bitlark.replica.NewestQueryH\x00R\vnewestQuery\x12D\n" +
 	"\rnewest_answer\x18\r \x01(\v2\x1d.bitlark.replica.NewestAnswerH\x00R\fnewestAnswer\x12,\n" +
-	"\x05relay\x18\v \x01(\v2\x16.bitlark.replica.RelayR\x05relayB\x06\n" +
+	"\x05relay\x18\v \x01(\v2\x16.bitlark.replica.RelayR\x05relay\x12\x1f\n" +
+	"\vopen_number\x18\x1e \x01(\x04R\n" +
+	"openNumber\x12&\n" +
+	"\x0fopen_part_count\x18\x1f \x01(\rR\ropenPartCountB\x06\n" +
 	"\x04kindJ\x04\b\x14\x10\x18\"@\n" +
 	"\vNewestQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12!\n" +
@@ -1055,7 +1194,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vbitrate_bps\x18\x04 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x1c\n" +
-	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xa5\x03\n" +
+	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xab\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1068,7 +1207,18 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x11receiver_clock_id\x18\t \x01(\x06R\x0freceiverClockId\x12\x19\n" +
 	"\bsaved_at\x18\n" +
 	" \x01(\x12R\asavedAt\x125\n" +
-	"\btimeline\x18\v \x01(\v2\x19.bitlark.segment.TimelineR\btimelineB4Z2bitlark.example/bitlark/internal/replica/replicapbb\x06proto3"
+	"\btimeline\x18\v \x01(\v2\x19.bitlark.segment.TimelineR\btimeline\x12)\n" +
+	"\x04part\x18\f \x01(\v2\x15.bitlark.replica.PartR\x04part\x12+\n" +
+	"\x05parts\x18\r \x03(\v2\x15.bitlark.replica.PartR\x05parts\x12,\n" +
+	"\x12omitted_part_count\x18\x0e \x01(\rR\x10omittedPartCount\"\xd9\x01\n" +
+	"\x04Part\x12\x1c\n" +
+	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x121\n" +
+	"\x14duration_nanoseconds\x18\x03 \x01(\x03R\x13durationNanoseconds\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12%\n" +
+	"\x0eis_independent\x18\x06 \x01(\bR\risIndependent\x12\x17\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLastB4Z2bitlark.example/bitlark/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1082,7 +1232,7 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Batch)(nil),              // 0: bitlark.replica.Batch
 	(*Control)(nil),            // 1: bitlark.replica.Control
@@ -1095,8 +1245,9 @@ var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Proof)(nil),              // 8: bitlark.replica.Proof
 	(*Route)(nil),              // 9: bitlark.replica.Route
 	(*Segment)(nil),            // 10: bitlark.replica.Segment
-	(*accesspb.Policy)(nil),    // 11: bitlark.access.Policy
-	(*segmentpb.Timeline)(nil), // 12: bitlark.segment.Timeline
+	(*Part)(nil),               // 11: bitlark.replica.Part
+	(*accesspb.Policy)(nil),    // 12: bitlark.access.Policy
+	(*segmentpb.Timeline)(nil), // 13: bitlark.segment.Timeline
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
@@ -1110,13 +1261,15 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	9,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
 	7,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
 	6,  // 10: bitlark.replica.Status.lease:type_name -> bitlark.replica.Lease
-	11, // 11: bitlark.replica.Lease.policy:type_name -> bitlark.access.Policy
-	12, // 12: bitlark.replica.Segment.timeline:type_name -> bitlark.segment.Timeline
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 11: bitlark.replica.Lease.policy:type_name -> bitlark.access.Policy
+	13, // 12: bitlark.replica.Segment.timeline:type_name -> bitlark.segment.Timeline
+	11, // 13: bitlark.replica.Segment.part:type_name -> bitlark.replica.Part
+	11, // 14: bitlark.replica.Segment.parts:type_name -> bitlark.replica.Part
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1143,7 +1296,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
