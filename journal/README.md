@@ -5,6 +5,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 
 ## Decisions
 
+- [absent-viewers-and-late-deadlines](absent-viewers-and-late-deadlines.md): Capacity of absent viewers, and deadlines beyond the bound
 - [address-share](address-share.md): The share of one client address
 - [admission-budgets](admission-budgets.md): Admission budgets
 - [announced-raids](announced-raids.md): Announced raids

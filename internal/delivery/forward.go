@@ -76,6 +76,7 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 		slots.releaseSlot(now, relocated)
 		relocated.mu.Unlock()
 	}
+	slots.endAbsence(viewerID)
 	if delete(slots.forwards, viewerID); server != "" {
 		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
 	}

@@ -226,8 +226,7 @@ func (p *poll) commitResponse(header http.Header) {
 
 // startDeadline tells the client and the connection when the body, which starts by startAt, must end.
 func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt time.Time) {
-	// A reset for this server's own delay would only add a handshake to its load.
-	deadline := p.choice.Deadline.Add(max(startAt.Sub(p.choice.LatestStart), 0))
+	deadline := p.choice.ComputeBodyDeadline(startAt)
 	now := time.Now()
 	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
 	header[api.HeaderBodyTimeout] = p.timeoutValue[:]

@@ -29,6 +29,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })
 	table.expireReleasedSlots(now)
+	table.expireAbsences(now)
 	copyBps := s.options.GetCopyBps()
 	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
@@ -92,6 +93,7 @@ func (t *slotTable) removeIfExpired(now time.Time, candidate *slot) bool {
 	}
 	isExpired := candidate.lease.GetState(now) == admission.LeaseExpired
 	if isExpired {
+		t.beginAbsence(now, candidate)
 		t.removeSlot(candidate)
 	}
 	return isExpired

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -33,9 +34,8 @@ func TestRestartedServerAdmitsNewViewersOutsideItsReserve(t *testing.T) {
 		f.servers["b"].SetRestartReserveBps(f.servers["a"].GetRestartReserveBps())
 		f.joinViewers("b", 38)
 		f.expectStatus(formatJoinURL("b"), http.StatusServiceUnavailable)
-		time.Sleep(timeouts.FreshnessBound + 2*maintenanceInterval)
-		f.saveSegment(testStream, testBitrateBps)
-		f.joinViewers("b", 50)
+		f.saveAfter(token.Lifetime + 2*maintenanceInterval)
+		f.joinViewers("b", 88)
 	})
 }
 
@@ -45,7 +45,7 @@ func TestRestartedServerKeepsCapacityForViewersThatReturnLate(t *testing.T) {
 		f.servers["b"].SetRestartReserveBps(f.servers["a"].GetRestartReserveBps())
 		time.Sleep(timeouts.FreshnessBound + 2*maintenanceInterval)
 		f.saveSegment(testStream, testBitrateBps)
-		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "b") })
+		f.expectNoJoin(t, "b")
 	})
 }
 
@@ -55,8 +55,57 @@ func TestServerKeepsCapacityForViewersThatCouldNotReachIt(t *testing.T) {
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 		time.Sleep(20 * time.Second)
 		f.saveSegment(testStream, testBitrateBps)
-		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "a") })
+		f.expectNoJoin(t, "a")
+		f.saveAfter(token.Lifetime - 20*time.Second + 2*maintenanceInterval)
+		f.joinViewers("a", 88)
 	})
+}
+
+func TestServerWithAnEmptyDiskKeepsCapacityForItsFormerViewers(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 88)
+		f.saveAfter(timeouts.FreshnessBound)
+		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "b") })
+	})
+}
+
+func TestAbsentViewerKeepsNoCapacityOnceItIsAccountedFor(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		method, server    string
+		status, freeCount int
+	}{
+		"it returns":           {http.MethodGet, "a", http.StatusOK, 28},
+		"it resumes elsewhere": {http.MethodGet, "b", http.StatusOK, 88},
+		"it leaves":            {http.MethodDelete, "b", http.StatusNoContent, 88},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				links := f.joinViewers("a", 60)
+				f.saveAfter(timeouts.SlotLease + 2*maintenanceInterval)
+				for _, link := range links {
+					if actual := f.sendRequest(testCase.method, replaceServer(link, testCase.server)).Code; actual != testCase.status {
+						t.Fatalf("status = %d, expected %d", actual, testCase.status)
+					}
+				}
+				f.saveAfter(timeouts.SlotLease * 3 / 4) // The surge of displaced viewers decays.
+				f.joinViewers("a", testCase.freeCount-2)
+			})
+		})
+	}
+}
+
+func TestOrdinaryDeparturesOfPlayersCostNoCapacity(t *testing.T) {
+	runScenario(t, func(_ *testing.T, f *fixture) {
+		f.joinViewers("a", 4)
+		f.saveAfter(timeouts.SlotLease + 2*maintenanceInterval)
+		f.joinViewers("a", 88)
+	})
+}
+
+// saveAfter saves a segment after delay.
+func (f *fixture) saveAfter(delay time.Duration) {
+	time.Sleep(delay)
+	f.saveSegment(testStream, testBitrateBps)
 }
 
 func (f *fixture) expectNoJoin(t testing.TB, server string) {

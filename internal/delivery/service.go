@@ -95,6 +95,7 @@ func New(options Options) *Service {
 		options: &service.options, budget: admission.NewBudget(options.Self.CapacityBps),
 		addresses: admission.AddressTable{}, audiences: map[string]*audience{}, forwards: map[uint64]forward{},
 		releasedSlots: map[uint64]releasedSlot{},
+		absences:      map[uint64]absence{},
 	}
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, service)
 	service.metrics = newMetrics(options.Metrics, service.GetLoad, service.countAudience)

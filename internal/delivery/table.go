@@ -24,6 +24,7 @@ type slotTable struct {
 	audiences     map[string]*audience
 	forwards      map[uint64]forward      // By viewer ID.
 	releasedSlots map[uint64]releasedSlot // By viewer ID.
+	absences      map[uint64]absence      // By viewer ID.
 }
 
 // getSlot returns nil if the viewer has no slot.
@@ -53,9 +54,6 @@ func (t *slotTable) updateBudget(update func(*admission.Budget)) {
 // checkCapacity reports whether a viewer of kind may fit, and counts a refusal if it cannot.
 func (t *slotTable) checkCapacity(kind placement.ViewerKind) (hasCapacity bool) {
 	t.updateBudget(func(budget *admission.Budget) {
-		if kind == placement.ViewerDisplaced {
-			budget.RecordResumeRequest()
-		}
 		hasCapacity = budget.GetFreeBps(kind) > 0 || budget.AdmitViewer(kind, math.MaxInt64)
 	})
 	return hasCapacity
@@ -114,6 +112,7 @@ func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID,
 		}
 		committed.lease.CommitState(admission.LeaseActive)
 		t.endArrival(committed)
+		t.endAbsence(committed.viewerID)
 		if committed.isResuming {
 			committed.isResuming = false
 			t.budget.RecordCompletedResume(committed.bitrateBps)

@@ -163,8 +163,8 @@ func TestBusyServerExtendsTheDeadlineOfAnOldNewestSegment(t *testing.T) {
 		time.Sleep(time.Second)
 		f.servers["a"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
 		timeout, _ := time.ParseDuration(f.expectSegment(link, 2, "").Header().Get(api.HeaderBodyTimeout) + "ms")
-		if age := time.Since(savedAt) + timeout; age < 5900*time.Millisecond {
-			t.Errorf("deadline at age %v, expected 5s after the request", age)
+		if age := time.Since(savedAt) + timeout; age < 5500*time.Millisecond || age > 5700*time.Millisecond {
+			t.Errorf("deadline at age %v, expected 5.6s, which leaves time for a marker", age)
 		}
 	})
 }

@@ -27,6 +27,7 @@ type Budget struct {
 	cpu           cpuLimit
 	moves         moveLimit
 	backgroundBps int64
+	absentBps     int64
 	lateRepair    lateRepair
 }
 
@@ -67,7 +68,7 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
 			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps())
-		limitBps -= max(b.displaced.getExpectedBps(), b.restart.remainingBps)
+		limitBps -= max(b.displaced.getExpectedBps(), b.restart.remainingBps) + b.getUncoveredAbsentBps()
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
 }

@@ -8,20 +8,15 @@ import (
 )
 
 func TestRestartReserveExpires(t *testing.T) {
-	for name, test := range map[string]struct{ reserveBps, recoverySeconds, requestSeconds, expectedSeconds int64 }{
-		"first start":       {0, 0, 0, 0},
-		"no resume":         {900, 0, 0, 6},
-		"resumes for 10 s":  {900, 0, 10, 16},
-		"endless resumes":   {900, 0, 1000, 30},
-		"recovery of 100 s": {900, 100, 0, 106},
+	for name, test := range map[string]struct{ reserveBps, recoverySeconds, expectedSeconds int64 }{
+		"first start":       {0, 0, 0},
+		"restart":           {900, 0, 30},
+		"recovery of 100 s": {900, 100, 130},
 	} {
 		budget := NewBudget(1000)
 		budget.SetRestartReserveBps(test.reserveBps)
 		var seconds int64
 		for ; seconds < 1000; seconds++ {
-			if seconds <= test.requestSeconds {
-				budget.RecordResumeRequest()
-			}
 			budget.UpdateRestartReserve(time.Unix(seconds, 0), seconds <= test.recoverySeconds)
 			if budget.GetFreeBps(placement.ViewerNew) > 0 {
 				break

@@ -73,6 +73,10 @@ type Choice struct {
 	Action Action
 	// Deadline is when the body's last byte is due, or when a Wait ends.
 	Deadline time.Time
+	// boundAt is the end of the body's freshness bound, or zero if it is a first body or its link is unmeasured.
+	boundAt time.Time
+	// slowestTime is the predicted time of the transfer, if the server's link slows it to its reserved rate.
+	slowestTime time.Duration
 	// LatestStart is the last instant at which the body can start and be in time.
 	LatestStart time.Time
 	// QueueDeadline is when the body leaves the egress queue, whatever the load.
@@ -82,6 +86,18 @@ type Choice struct {
 	// ReplayedUntil is when the body arrives in the replay that defines what is owed: without queueing, at
 	// the lower of the link's rate and the stream's.
 	ReplayedUntil time.Time
+}
+
+// ComputeBodyDeadline returns when the connection is reset unless the body, which starts at startAt, is complete. The server's own
+// delay extends Deadline, because a reset would only add a handshake to its load. But while the body can be in time, no extension
+// passes the freshness bound: a link that has slowed then gets a reset and a marker, and no late body.
+func (c Choice) ComputeBodyDeadline(startAt time.Time) time.Time {
+	extended := c.Deadline.Add(max(startAt.Sub(c.LatestStart), 0))
+	limit := timing.GetLater(c.boundAt.Add(-timeouts.PathAllowance), startAt.Add(c.slowestTime+timeouts.PathAllowance))
+	if limit.After(c.boundAt) {
+		return extended
+	}
+	return timing.GetEarlier(extended, limit)
 }
 
 // ChooseSegment returns the response for state. No body may occupy the connection at state.SwitchAt, so
@@ -183,6 +199,10 @@ func (s State) planBody(action Action, sent Candidate, deadline time.Time) Choic
 	choice := Choice{Action: action, Deadline: deadline, LatestStart: latestStart, QueueDeadline: latestStart, LatestHeaders: latestStart}
 	transferTime := s.Estimate.PredictTransferTime(sent.Size)
 	choice.ReplayedUntil = timing.GetLater(s.ReplayedUntil, sent.SavedAt).Add(max(transferTime, sent.Duration))
+	if !s.IsFirst && s.Estimate.Size > 0 {
+		choice.boundAt = sent.SavedAt.Add(timeouts.FreshnessBound)
+		choice.slowestTime = max(s.predictTransferTime(sent)+slowStartRoundTrips*s.NewPathRoundTrip, min(sent.Duration, timeouts.SegmentDuration))
+	}
 	if !s.IsFirst {
 		idleShare := max(1-float64(transferTime)/float64(max(sent.Duration, 1)), 0)
 		choice.QueueDeadline = s.Now.Add(time.Duration(idleShare * idleShare * float64(latestStart.Sub(s.Now))))

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -20,15 +19,14 @@ func TestBusyServerCompletesNoLateBodyOnALinkThatHasSlowed(t *testing.T) {
 		if choice.Action != SendNewest {
 			t.Fatalf("action = %v at a queue delay of %v, expected SendNewest", choice.Action, queueDelay)
 		}
-		return age + choice.Deadline.Sub(now)
+		return age + choice.ComputeBodyDeadline(now.Add(queueDelay)).Sub(now)
 	}
 	if actual := computeAgeAtDeadline(0); actual > timeouts.FreshnessBound {
 		t.Fatalf("an idle server's deadline is %v after the save, expected at most %v", actual, timeouts.FreshnessBound)
 	}
-	actual := computeAgeAtDeadline(500 * time.Millisecond)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual > timeouts.FreshnessBound {
-			t.Errorf("the deadline is %v after the save, expected at most %v", actual, timeouts.FreshnessBound)
+	for _, queueDelay := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 1200 * time.Millisecond} {
+		if actual := computeAgeAtDeadline(queueDelay); actual > timeouts.FreshnessBound {
+			t.Errorf("at a queue delay of %v the deadline is %v after the save, expected at most %v", queueDelay, actual, timeouts.FreshnessBound)
 		}
-	})
+	}
 }

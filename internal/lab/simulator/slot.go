@@ -157,7 +157,10 @@ func (s *slot) startLeaseTimer(at time.Duration) {
 	s.lease.EndRequest(convertTime(at))
 	r := s.replica.server.region
 	r.scheduleCall(r, at+timeouts.SlotLease, func(at time.Duration) {
-		if s.lease.GetState(convertTime(at)) == admission.LeaseExpired {
+		if s.lease.GetState(convertTime(at)) == admission.LeaseExpired && s.state != slotReleased {
+			budget, bitrateBps := s.replica.server.budget, s.replica.stream.location.BitrateBps
+			budget.AddAbsentBps(bitrateBps)
+			r.scheduleCall(r, at+admission.AbsenceDuration, func(time.Duration) { budget.AddAbsentBps(-bitrateBps) })
 			s.releaseSlot(at)
 		}
 	})
