@@ -40,6 +40,8 @@ type Member struct {
 	FailureDomain string `json:"failure_domain,omitempty"`
 	// CapacityBps is the payload egress capacity in bit/s. It is 0 for a directory node.
 	CapacityBps int64 `json:"capacity_bps"`
+	// Links has the items of a directory node's setting region-links, separated by spaces.
+	Links string `json:"links,omitempty"`
 	// Draining is true while the node hands its work to other nodes.
 	Draining bool `json:"draining"`
 	// CertificateUnusable is true while clients reject the certificate of PublicURL, and while a server is api.NodeRecovering.

@@ -22,6 +22,8 @@ type Roster struct {
 	coordinates    map[string]Coordinates
 	regions        []string
 	nearestRegions sync.Map // Region to the result of sortRegions.
+	// listDeclaredLinks caches parseDeclaredLinks.
+	listDeclaredLinks func() map[[2]string]Link
 }
 
 type memberGroup struct {
@@ -65,6 +67,7 @@ func NewRoster(members []Member) *Roster {
 		}
 	}
 	roster.regions = slices.Sorted(maps.Keys(roster.coordinates))
+	roster.listDeclaredLinks = sync.OnceValue(roster.parseDeclaredLinks)
 	return roster
 }
 

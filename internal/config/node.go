@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 // Common holds the settings of every role.
@@ -76,6 +77,8 @@ type Directory struct {
 	RegionMapFile  string `help:"YAML file that maps each region to a list of viewer address prefixes." type:"path"`
 
 	IngressURLs []string `help:"Base URLs of the HTTP listeners of this region's ingresses, for the status and the dashboard." name:"ingress-urls"`
+
+	RegionLinks []string `help:"Links to other regions, as REGION=MBPS or REGION=MBPS:COST. REGION may be *. Default: no limit, and the round trip in ms as the cost."`
 }
 
 // NewDefault returns the default settings of one role.
@@ -139,7 +142,20 @@ func (n Node) checkNode() error {
 
 // CheckSettings reports every invalid setting by its key.
 func (d Directory) CheckSettings() error {
-	return errors.Join(d.checkNode(), checkBaseURLs("ingress-urls", d.IngressURLs))
+	return errors.Join(d.checkNode(), checkBaseURLs("ingress-urls", d.IngressURLs), d.checkRegionLinks())
+}
+
+func (d Directory) checkRegionLinks() error {
+	links, err := cluster.ParseLinks(d.RegionLinks)
+	if err != nil {
+		return fmt.Errorf("region-links: %w", err)
+	}
+	for region := range links {
+		if region != cluster.AllRegions {
+			err = errors.Join(err, checkName("a region of region-links", region))
+		}
+	}
+	return err
 }
 
 // CheckSettings reports every invalid setting by its key.

@@ -45,6 +45,8 @@ type Options struct {
 	RoundTrips [][]time.Duration
 	// Self is the endpoint for Dial and Listen. It is zero in a process that only calls DialAs.
 	Self Endpoint
+	// Backbone, unless nil, limits the synthetic bodies that this node sends to nodes of other regions.
+	Backbone *Backbone
 	// InitialWindow is Path.InitialWindow for everything that this process sends.
 	InitialWindow int
 	// CoalesceResponses delivers the headers of a response to a client together with its body, if
@@ -79,6 +81,8 @@ type Emulator struct {
 	options   Options // RoundTrips is guarded by mu; its length is constant.
 	startedAt time.Time
 	partition atomic.Pointer[partitionState]
+
+	interRegionBytes atomic.Int64
 
 	mu            sync.Mutex // Guards the fields below and every sender.
 	link          sharedLink

@@ -12,6 +12,7 @@ type chunk struct {
 	charge    int64
 	arriveAt  time.Duration
 	isBatched bool // See Options.BatchInterval.
+	isPayload bool
 }
 
 // sender is the sending half of a connection. Emulator.mu guards it.
@@ -59,7 +60,7 @@ func (s *sender) enqueueData(now time.Duration, data []byte) int {
 			next = s.scanChunk(data[length:])
 		}
 		s.enqueueChunk(now, chunk{
-			data: s.conn.emulator.buffers.cloneBytes(data[length : length+next.length]), charge: next.charge,
+			data: s.conn.emulator.buffers.cloneBytes(data[length : length+next.length]), charge: next.charge, isPayload: next.isPayload,
 			isBatched: s.isContinuing || (s.conn.batchedSocket != nil && s.conn.batchedSocket.IsBatched()),
 		})
 		length += next.length
@@ -148,7 +149,7 @@ func (s *sender) startTransmission(now time.Duration) {
 
 func (s *sender) finishTransmission(now time.Duration) {
 	if chunk := &s.chunks[s.sentCount]; s.sentCharge == chunk.charge {
-		chunk.arriveAt = now + s.conn.emulator.getPath(s.conn.route).RoundTrip/2
+		chunk.arriveAt = now + s.crossBackbone(now, chunk) + s.conn.emulator.getPath(s.conn.route).RoundTrip/2
 		if interval := s.conn.emulator.options.BatchInterval; chunk.isBatched && interval > 0 {
 			chunk.arriveAt = chunk.arriveAt.Truncate(interval) + interval
 		}

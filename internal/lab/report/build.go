@@ -42,9 +42,15 @@ func BuildReport(scenario *workload.Scenario, run Run, m *Measurements, samples 
 			break
 		}
 	}
+	r.InterRegionCopyGbps = ComputeGbps(m.InterRegionCopyBytes, scenario.Duration)
 	r.addSeries(scenario, m, samples)
 	r.AfterFault = computeFaultFigures(scenario, r.Series)
 	return r
+}
+
+// ComputeGbps returns the mean rate of byteCount bytes during duration.
+func ComputeGbps(byteCount int64, duration time.Duration) float64 {
+	return 8 * float64(byteCount) / 1e9 / duration.Seconds()
 }
 
 func computeRatio(numerator, denominator int64) float64 {

@@ -77,6 +77,8 @@ type Report struct {
 	Lookup                  Percentiles `json:"lookup_ms,omitzero"`
 
 	CopyBytesPerDeliveredByte float64 `json:"copy_bytes_per_delivered_byte"`
+	// InterRegionCopyGbps is the mean rate of copies and saves between regions, at full segment size.
+	InterRegionCopyGbps float64 `json:"inter_region_copy_gbps"`
 	// PeakGoodputShare is the highest delivery rate over 10 s, as a share of the fleet's capacity.
 	PeakGoodputShare float64 `json:"peak_goodput_share"`
 	InitialSlotCount int     `json:"initial_occupied_slot_count"`
@@ -156,7 +158,7 @@ func (r *Report) FormatSummary() string {
   saved to viewer   %s; p99 %v from the encoder
   joins             %.3f%% refused, %d redirects at p99
   viewers           %d dropped, %d moved, %d segments skipped; %d slots at first, %d at peak
-  traffic           %d deliveries, %.4f copy bytes per byte, peak goodput %.1f%%
+  traffic           %d deliveries, %.4f copy bytes per byte, %.1f Gbit/s between regions, peak goodput %.1f%%
   replicas          %.0f on average, at most %d on a server; raid stream %d at peak, %d at the end, %d reversals
 `, r.Workload, r.Mode, r.Policy, r.Scheduler, r.Scale, r.Seed, r.WallSeconds,
 		r.Transport, r.Entry, r.InitialWindow, r.HLSShare, r.ViolationCount, r.CheckedPromises, r.ExcusedViolationCount,
@@ -164,7 +166,7 @@ func (r *Report) FormatSummary() string {
 		formatPercentiles(r.BackgroundJoin), r.BackgroundJoinInSurge.P99, r.BackgroundJoinQuiet.P99,
 		formatPercentiles(r.SpilledJoinAboveFloor), formatPercentiles(r.SavedToDelivered), r.EncodedToDelivered.P99,
 		100*r.RefusedShare, r.RedirectsPerJoinP99, r.DroppedViewerCount, r.MovedViewerCount, r.SkippedSegmentCount, r.InitialSlotCount, r.PeakSlotCount,
-		r.DeliveryCount, r.CopyBytesPerDeliveredByte, 100*r.PeakGoodputShare,
+		r.DeliveryCount, r.CopyBytesPerDeliveredByte, r.InterRegionCopyGbps, 100*r.PeakGoodputShare,
 		r.MeanReplicaCount, r.PeakServerReplicaCount, r.PeakRaidReplicaCount, r.FinalRaidReplicaCount, r.RaidReplicaReversalCount)
 	if r.FailedRegionJoinAboveFloor.Count > 0 {
 		summary += "  failed region     " + formatPercentiles(r.FailedRegionJoinAboveFloor) + " above the floor\n"

@@ -22,7 +22,7 @@ func (h *host) createDirectories() error {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	h.directory = directory
-	h.files.SecretFile = filepath.Join(directory, "secret")
+	h.files.SecretFile, h.files.BackboneFile = filepath.Join(directory, "secret"), filepath.Join(directory, "backbone")
 	h.files.CertificateFile, h.files.KeyFile = filepath.Join(directory, "public.crt"), filepath.Join(directory, "public.key")
 	return errors.Join(os.WriteFile(h.files.SecretFile, []byte(h.options.Secret), 0o600),
 		h.identity.WriteHostCertificate(h.plan.Hosts[h.options.HostIndex], h.files.CertificateFile, h.files.KeyFile))

@@ -124,11 +124,15 @@ func (s *server) finishCopy(at time.Duration, t transfer) {
 	// A copy joins the link at the start of its step, which may precede its true start.
 	at = max(at, t.replica.receivedAt)
 	sendSegment := func(subscriber *replica, destination *region) {
-		r.sendEvent(destination, event{at: at + r.getRoundTrip(destination)/2, replica: subscriber, number: t.number})
+		sentAt := r.crossLink(destination, at, t.segmentBytes)
+		r.sendEvent(destination, event{at: sentAt + r.getRoundTrip(destination)/2, replica: subscriber, number: t.number})
 	}
 	if t.subscriber != nil {
 		sendSegment(t.subscriber, t.subscriber.server.region)
 		return
+	}
+	if t.replica.isOwner {
+		r.sendSave(t.replica.stream.backup.region, at, t.segmentBytes)
 	}
 	for _, subscriber := range t.replica.subscribers {
 		sendSegment(subscriber.replica, subscriber.region)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -28,6 +29,7 @@ type region struct {
 	neighbors   []*region // The other regions, nearest first.
 	servers     []*server
 	directories []*directory
+	links       []regionLink // By destination.
 	// hasFailed is true while every node is killed or paused. Both change only at a barrier.
 	hasRoom, hasFailed bool
 	entryLists         []entryList // The oldest first.
@@ -63,6 +65,9 @@ func newRegion(s *simulation, index int) *region {
 		measurements: report.NewMeasurements(s.scenario),
 		stalls:       make(map[*replica]stallRecord),
 	}
+	for destination := range s.scenario.Regions {
+		r.links = append(r.links, regionLink{capacityBps: s.scenario.GetLinkBps(index, destination), idleAt: s.startAt})
+	}
 	newNode := func(role cluster.Role, nodeIndex int) node {
 		id := cluster.NodeID(fmt.Sprintf("%s-%s-%d", spec.Name, role, nodeIndex))
 		return node{region: r, member: cluster.Member{ID: id, Role: role, Region: spec.Name, Coordinates: spec.Coordinates}}
@@ -76,6 +81,7 @@ func newRegion(s *simulation, index int) *region {
 	}
 	for directoryIndex := range s.options.DirectoryCount {
 		d := &directory{node: newNode(cluster.RoleDirectory, directoryIndex)}
+		d.member.Links = strings.Join(s.scenario.FormatRegionLinks(index, 1), " ")
 		d.handleRequest, s.nodesByID[d.member.ID] = d.handleLookup, &d.node
 		r.directories = append(r.directories, d)
 	}

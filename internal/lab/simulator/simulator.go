@@ -68,6 +68,7 @@ type simulation struct {
 	// actions run at the first barrier at or after their time.
 	actions         map[int64][]func()
 	samples         []report.ClusterSample
+	boundSamplesBps []int64
 	unmodeledEvents []string
 	hasFaults       bool
 }
@@ -156,6 +157,9 @@ func (s *simulation) runBarrier() {
 	}
 	if s.now > 0 && s.now <= s.scenario.Duration {
 		s.samples = append(s.samples, s.sampleCluster())
+	}
+	if s.isMeasured(s.now) && s.now%boundSampleInterval == 0 {
+		s.sampleIntercontinentalBound()
 	}
 	if s.options.ReportProgress != nil {
 		s.options.ReportProgress(s.now)

@@ -31,6 +31,10 @@ type Fleet struct {
 	ServerCount        int       `yaml:"servers"`
 	ServerCapacityMbps float64   `yaml:"server_capacity_mbps"`
 	ServerWeights      []float64 `yaml:"server_weights"`
+	// RegionLinkGbps is the capacity between two regions in each direction, or 0 for no limit.
+	RegionLinkGbps float64 `yaml:"region_link_gbps"`
+	// HasUndeclaredLinks leaves that capacity out of the nodes' settings.
+	HasUndeclaredLinks bool `yaml:"undeclared_links"`
 }
 
 // Background describes the steady load. A mean time of 0 disables that churn.

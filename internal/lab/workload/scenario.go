@@ -34,6 +34,7 @@ type Scenario struct {
 	Events  []Event
 	Scaling Scaling
 
+	fleet      Fleet
 	background Background
 	// regionBySite maps the file's region indexes to indexes of Regions.
 	regionBySite []int
@@ -75,6 +76,7 @@ func NewScenario(file *File, scale float64) (*Scenario, error) {
 	s := &Scenario{
 		Name: file.Name, Seed: file.Seed, Scale: scale, Duration: file.Duration,
 		ServerCapacityBps: convertMbps(file.Fleet.ServerCapacityMbps),
+		fleet:             file.Fleet,
 		background:        file.Background,
 		regionBySite:      make([]int, file.Fleet.RegionCount),
 		viewerShares:      normalizeWeights(file.Background.ViewerWeights, slices.Repeat([]float64{1}, file.Fleet.RegionCount)),

@@ -39,6 +39,7 @@ func validateFile(file *File, keys keySet) error {
 	v.checkRange("fleet.regions", float64(file.Fleet.RegionCount), 1, float64(len(listSites())))
 	v.checkRange("fleet.servers", float64(file.Fleet.ServerCount), float64(max(2, file.Fleet.RegionCount)), maxServerCount)
 	v.checkRange("fleet.server_capacity_mbps", file.Fleet.ServerCapacityMbps, 1, maxRate)
+	v.checkRange("fleet.region_link_gbps", file.Fleet.RegionLinkGbps, 0.001, 1e6)
 	v.checkWeights("fleet.server_weights", file.Fleet.ServerWeights)
 	v.checkBackground(file.Background)
 	for index, event := range file.Events {

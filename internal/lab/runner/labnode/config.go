@@ -27,6 +27,9 @@ type Config struct {
 	InitialWindow     int
 	CoalesceResponses bool
 	BatchInterval     time.Duration
+	// BackboneFile and RegionLinkRatesBps are the arguments of linksim.OpenBackbone.
+	BackboneFile       string
+	RegionLinkRatesBps []int64
 
 	Server    *config.Server
 	Directory *config.Directory
@@ -50,6 +53,8 @@ type Command struct {
 type Files struct {
 	DataDirectory, SecretFile string
 	CertificateFile, KeyFile  string
+	// BackboneFile is shared by the nodes of one host.
+	BackboneFile string
 }
 
 // BuildConfig returns the configuration of node, with healthy links.
@@ -58,6 +63,7 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 		Endpoint: linksim.Endpoint{Kind: linksim.Kind(node.Role), Region: node.Region},
 		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
 		Policy:   p.Policy, InitialWindow: p.Access.InitialWindow, CoalesceResponses: p.CoalesceResponses,
+		BackboneFile: files.BackboneFile, RegionLinkRatesBps: listRegionLinkRates(p, node),
 	}
 	// A channel switch is a join on a connection that has had a body, and its time must be exact.
 	if !slices.ContainsFunc(p.Scenario.Events, func(event workload.Event) bool { return event.FromStream != workload.None }) {
@@ -71,11 +77,24 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	case cluster.RoleDirectory:
 		settings := config.NewDefault[config.Directory]()
 		settings.Node, settings.AdminTokenFile = buildMemberSettings(p, node, common, files), files.SecretFile
+		settings.RegionLinks = p.Scenario.FormatRegionLinks(node.Region, float64(p.SegmentBytes)/plan.ReferenceSegmentBytes)
 		nodeConfig.Directory = &settings
 	case cluster.RoleMetadata:
 		nodeConfig.Metadata, nodeConfig.Proxy = buildMetadataSettings(p, node, common, files)
 	}
 	return nodeConfig
+}
+
+// listRegionLinkRates divides the links from the region of node among the hosts, by their servers of that region.
+func listRegionLinkRates(p *plan.Plan, node plan.Node) []int64 {
+	hostedServers := p.ListNodes(func(other plan.Node) bool {
+		return other.Role == cluster.RoleServer && other.Region == node.Region && other.Host == node.Host
+	})
+	ratesBps := make([]int64, len(p.Scenario.Regions))
+	for region := range ratesBps {
+		ratesBps[region] = p.Scenario.GetLinkBps(node.Region, region) * int64(len(hostedServers)) / int64(p.Scenario.Regions[node.Region].ServerCount)
+	}
+	return ratesBps
 }
 
 func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common, files Files) config.Node {

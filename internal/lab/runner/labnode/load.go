@@ -26,6 +26,8 @@ type loadReader struct {
 	// capacityBps is in the node's own units. It is 0 unless the node is a server.
 	capacityBps float64
 	previous    linksim.ByteCounts
+
+	previousInterRegionBytes int64
 }
 
 func (r *loadReader) completeSample(sample *telemetry.Sample) error {
@@ -54,7 +56,9 @@ func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 			gauges[family.GetName()] += metric.GetGauge().GetValue()
 		}
 	}
-	load.CopyBytes = copyBytes
+	interRegionBytes := r.emulator.GetInterRegionBytes()
+	load.CopyBytes, load.InterRegionCopyBytes = copyBytes, interRegionBytes-r.previousInterRegionBytes
+	r.previousInterRegionBytes = interRegionBytes
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
 	load.ServerReplicaCount = load.ReplicaCount
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps

@@ -24,8 +24,12 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	if err := decoder.Decode(&nodeConfig); err != nil {
 		return fmt.Errorf("decode node configuration: %w", err)
 	}
+	backbone, err := linksim.OpenBackbone(nodeConfig.BackboneFile, nodeConfig.Endpoint.Region, nodeConfig.RegionLinkRatesBps)
+	if err != nil {
+		return err
+	}
 	emulator, err := linksim.New(linksim.Options{
-		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint,
+		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint, Backbone: backbone,
 		InitialWindow: nodeConfig.InitialWindow, CoalesceResponses: nodeConfig.CoalesceResponses, BatchInterval: nodeConfig.BatchInterval,
 	})
 	if err != nil {

@@ -111,6 +111,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	measurements.DroppedViewerCount = int64(details.History.DroppedViewerCount)
 	for _, load := range m.sum.Seconds {
 		measurements.CopyBytes += load.CopyBytes
+		measurements.InterRegionCopyBytes += load.InterRegionCopyBytes
 	}
 	return &Outcome{Report: report.BuildReport(m.plan.Scenario, run, &measurements, m.listClusterSamples()), Details: details}, nil
 }

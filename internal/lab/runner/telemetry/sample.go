@@ -29,6 +29,8 @@ type Load struct {
 	// ControlBytes and CopyBytes are sent to other nodes. CopyBytes is payload at full size.
 	ControlBytes int64 `json:",omitempty"`
 	CopyBytes    int64 `json:",omitempty"`
+	// InterRegionCopyBytes is the part of CopyBytes that goes to other regions.
+	InterRegionCopyBytes int64 `json:",omitempty"`
 	// ViewerCount is the number of slots of a server.
 	ViewerCount  int `json:",omitempty"`
 	ReplicaCount int `json:",omitempty"`
@@ -55,6 +57,7 @@ type Load struct {
 func (l *Load) AddLoad(other Load) {
 	l.ControlBytes += other.ControlBytes
 	l.CopyBytes += other.CopyBytes
+	l.InterRegionCopyBytes += other.InterRegionCopyBytes
 	l.ViewerCount += other.ViewerCount
 	l.ReplicaCount += other.ReplicaCount
 	l.ServerReplicaCount = max(l.ServerReplicaCount, other.ServerReplicaCount)

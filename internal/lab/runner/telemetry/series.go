@@ -50,6 +50,7 @@ func (s *Series) ListSamples(from, to time.Time) []Sample {
 			sample.CPUTime += samples[last].CPUTime
 			sample.ControlBytes += samples[last].ControlBytes
 			sample.CopyBytes += samples[last].CopyBytes
+			sample.InterRegionCopyBytes += samples[last].InterRegionCopyBytes
 			samples = samples[:last]
 		}
 		samples = append(samples, sample)
