@@ -22,7 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
@@ -81,7 +81,7 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 	return newFixtureWithCPUQueues(t, capacityBps, maxSlotsPerAddress, nil)
 }
 
-func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress int, cpuQueues map[cluster.NodeID]*idle.Queue) *fixture {
+func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress int, cpuQueues map[cluster.NodeID]*cpu.Queue) *fixture {
 	f := &fixture{t: t, servers: map[cluster.NodeID]*testServer{}, streams: map[string]*testBroadcast{}}
 	var members []cluster.Member
 	for _, id := range []cluster.NodeID{"a", "b", "c"} {

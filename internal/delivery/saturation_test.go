@@ -10,7 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -20,8 +20,8 @@ func TestServerWithoutIdleProcessorAnswersEachViewerInTime(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const viewerCount = 40
 	synctest.Test(t, func(t *testing.T) {
-		cpuQueue, answerTimes := idle.NewQueue(), make(chan time.Time, viewerCount)
-		f := newFixtureWithCPUQueues(t, 1e9, viewerCount, map[cluster.NodeID]*idle.Queue{"a": cpuQueue})
+		cpuQueue, answerTimes := cpu.NewQueue(), make(chan time.Time, viewerCount)
+		f := newFixtureWithCPUQueues(t, 1e9, viewerCount, map[cluster.NodeID]*cpu.Queue{"a": cpuQueue})
 		f.setRouteTarget("b")
 		for _, link := range f.joinViewers("a", viewerCount) {
 			go func() {

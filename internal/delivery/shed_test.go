@@ -15,7 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
@@ -36,8 +36,8 @@ type cpuModel struct {
 }
 
 func newCPUModel(t *testing.T, viewerCapacity int64) *cpuModel {
-	cpuQueue := idle.NewQueue()
-	m := &cpuModel{fixture: newFixtureWithCPUQueues(t, 1e12, 1e6, map[cluster.NodeID]*idle.Queue{"a": cpuQueue}), deliveryCounts: map[uint64]int{}}
+	cpuQueue := cpu.NewQueue()
+	m := &cpuModel{fixture: newFixtureWithCPUQueues(t, 1e12, 1e6, map[cluster.NodeID]*cpu.Queue{"a": cpuQueue}), deliveryCounts: map[uint64]int{}}
 	m.viewerCapacity.Store(viewerCapacity)
 	peertest.StartService(t, func(ctx context.Context) error {
 		for timing.SleepFor(ctx, segmentDuration*wakeUpsPerTurn/time.Duration(m.viewerCapacity.Load())) {
@@ -137,8 +137,8 @@ func TestServerServesAsManyReturningViewersAsItsCPUAllows(t *testing.T) {
 
 func TestPlayerWhoseSegmentGetsNoProcessorIsRedirectedInTime(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		cpuQueue := idle.NewQueue()
-		f := newFixtureWithCPUQueues(t, 1e9, 1, map[cluster.NodeID]*idle.Queue{"a": cpuQueue})
+		cpuQueue := cpu.NewQueue()
+		f := newFixtureWithCPUQueues(t, 1e9, 1, map[cluster.NodeID]*cpu.Queue{"a": cpuQueue})
 		f.setRouteTarget("b")
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 		session, err := f.servers["a"].OpenSession(request, SessionRequest{Stream: testStream, IsPlayer: true})
@@ -154,7 +154,7 @@ func TestPlayerWhoseSegmentGetsNoProcessorIsRedirectedInTime(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(segmentDuration)
-		cpuQueue.SubmitTask(idle.ClassDelivery, func() {})
+		cpuQueue.SubmitTask(cpu.ClassDelivery, func() {})
 		f.saveSegment(testStream, testBitrateBps)
 		savedAt := time.Now()
 		err = writeSegment(2)

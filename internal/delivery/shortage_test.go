@@ -13,7 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -50,8 +50,8 @@ func TestLatePollGetsAnInterimResponseOnlyIfItAcceptsOne(t *testing.T) {
 		"proxy":         {func(request *http.Request) { request.Header.Set("X-Forwarded-For", "192.0.2.7") }, false, map[string]int{"[] 204": viewerCount}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cpuQueue, responses, actual := idle.NewQueue(), make(chan string, viewerCount), make(map[string]int)
-			f := newFixtureWithCPUQueues(t, 1e9, viewerCount, map[cluster.NodeID]*idle.Queue{"a": cpuQueue})
+			cpuQueue, responses, actual := cpu.NewQueue(), make(chan string, viewerCount), make(map[string]int)
+			f := newFixtureWithCPUQueues(t, 1e9, viewerCount, map[cluster.NodeID]*cpu.Queue{"a": cpuQueue})
 			for _, link := range f.joinViewers("a", viewerCount) {
 				go func() {
 					request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil), statusRecorder{ResponseRecorder: httptest.NewRecorder()}

@@ -14,8 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/host/idle"
-	"bitlark.example/bitlark/internal/host/saturation"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -34,8 +33,8 @@ type member struct {
 	uploads  *health.Tracker
 
 	connections   *httpserver.ConnectionTable
-	cpuQueue      *idle.Queue
-	cpuMonitor    *saturation.Monitor
+	cpuQueue      *cpu.Queue
+	cpuMonitor    *cpu.Monitor
 	publicAddress string
 	privacy       *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
@@ -61,7 +60,7 @@ type identity struct {
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
 		Environment:   environment.applyDefaults(settings.ID),
-		cpuQueue:      idle.NewQueue(),
+		cpuQueue:      cpu.NewQueue(),
 		publicAddress: settings.Listen,
 		isRecovering:  func() bool { return false },
 		self: cluster.Member{
@@ -87,7 +86,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	}
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
 	m.addServices(m.publishCertificateState)
-	m.cpuMonitor = saturation.NewMonitor(m.Logger, m.cpuQueue, m.signer.RecordOutage)
+	m.cpuMonitor = cpu.NewMonitor(m.Logger, m.cpuQueue, m.signer.RecordOutage)
 	m.addServices(m.cpuMonitor.Run)
 	var minIdleTime time.Duration
 	if own.role == cluster.RoleServer {

@@ -3,7 +3,7 @@ package egress
 import (
 	"time"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 )
 
 const (
@@ -22,7 +22,7 @@ func (s *Scheduler) dispatchWaiters(now time.Duration) {
 	s.expireWaiters(now)
 	for wokenCount := 1; !s.isWaitingForCPU() && (s.wakeTimedOut(now) || s.grantNext(now)); wokenCount++ {
 		if wokenCount == batchSize && s.cpuQueue != nil {
-			s.cpuQueue.SubmitTask(idle.ClassDelivery, s.continueDispatch)
+			s.cpuQueue.SubmitTask(cpu.ClassDelivery, s.continueDispatch)
 			break
 		}
 	}
@@ -33,7 +33,7 @@ func (s *Scheduler) dispatchWaiters(now time.Duration) {
 }
 
 func (s *Scheduler) isWaitingForCPU() bool {
-	return s.cpuQueue != nil && s.cpuQueue.HasTask(idle.ClassDelivery)
+	return s.cpuQueue != nil && s.cpuQueue.HasTask(cpu.ClassDelivery)
 }
 
 // getNextTimeout returns nil if there is no waiter.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -35,7 +35,7 @@ type Options struct {
 	// MaxRandomDelay applies with FairShare: a ClassLive transfer first waits a random part of it.
 	MaxRandomDelay time.Duration
 	// CPUQueue delays further wake-ups while every processor is busy. If it is nil, only the link delays them.
-	CPUQueue *idle.Queue
+	CPUQueue *cpu.Queue
 	Metrics  prometheus.Registerer
 }
 
@@ -46,7 +46,7 @@ type Scheduler struct {
 	maxRandomDelay time.Duration
 	chunkSize      int
 	origin         time.Time
-	cpuQueue       *idle.Queue
+	cpuQueue       *cpu.Queue
 	metrics        *metrics
 	waiters        sync.Pool
 

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
@@ -117,8 +117,8 @@ func TestGrantedBytesDoNotWaitAgain(t *testing.T) {
 
 func TestDeferrableWaitEndsWithoutAnIdleProcessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cpuQueue, deadline := idle.NewQueue(), time.Now().Add(time.Second)
-		cpuQueue.SubmitTask(idle.ClassDelivery, func() {})
+		cpuQueue, deadline := cpu.NewQueue(), time.Now().Add(time.Second)
+		cpuQueue.SubmitTask(cpu.ClassDelivery, func() {})
 		scheduler := New(Options{CapacityBps: slowLinkBps, CPUQueue: cpuQueue})
 		wait := Wait{Pending: &segment.Segment{Body: []byte("body")}, Deadline: deadline, NeedsGrant: true, CanDefer: true}
 		grantedBytes, err := scheduler.WaitForChange(t.Context(), wait)
@@ -130,7 +130,7 @@ func TestDeferrableWaitEndsWithoutAnIdleProcessor(t *testing.T) {
 
 func TestOnlyOneBatchWakesUntilAProcessorIsIdle(t *testing.T) {
 	const requestCount = 10 * batchSize
-	cpuQueue, changed, deadline := idle.NewQueue(), make(chan struct{}), time.Now().Add(time.Hour)
+	cpuQueue, changed, deadline := cpu.NewQueue(), make(chan struct{}), time.Now().Add(time.Hour)
 	scheduler := New(Options{CapacityBps: slowLinkBps, CPUQueue: cpuQueue})
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)

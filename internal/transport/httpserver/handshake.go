@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/notify"
 )
 
@@ -25,10 +25,10 @@ const (
 	backlogPerProcessor = 512
 )
 
-// handshakeQueue admits TLS handshakes in order of arrival, one for each turn of idle.ClassHandshake. It holds
+// handshakeQueue admits TLS handshakes in order of arrival, one for each turn of cpu.ClassHandshake. It holds
 // only a few. The others stay in the kernel's backlog, where they cost no CPU time and do not expire.
 type handshakeQueue struct {
-	cpuQueue                      *idle.Queue
+	cpuQueue                      *cpu.Queue
 	emptied                       chan struct{}
 	admittedCount, abandonedCount prometheus.Counter
 
@@ -37,7 +37,7 @@ type handshakeQueue struct {
 	waiters list.List
 }
 
-func newHandshakeQueue(cpuQueue *idle.Queue, registerer prometheus.Registerer) *handshakeQueue {
+func newHandshakeQueue(cpuQueue *cpu.Queue, registerer prometheus.Registerer) *handshakeQueue {
 	factory := promauto.With(registerer)
 	outcomes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "bitlark_http_handshakes_total", Help: "TLS handshakes that were admitted, or abandoned before any cryptography.",
@@ -66,7 +66,7 @@ func (q *handshakeQueue) waitForAdmission(ctx context.Context, deadline time.Tim
 	q.mu.Lock()
 	element := q.waiters.PushBack(admitted)
 	q.mu.Unlock()
-	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
+	q.cpuQueue.SubmitTask(cpu.ClassHandshake, q.runStep)
 	select {
 	case <-admitted:
 		q.admittedCount.Inc()
@@ -85,14 +85,14 @@ func (q *handshakeQueue) waitUntilEmpty(ctx context.Context) {
 	if len(q.emptied) > 0 {
 		<-q.emptied
 	}
-	q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
+	q.cpuQueue.SubmitTask(cpu.ClassHandshake, q.runStep)
 	select {
 	case <-q.emptied:
 	case <-ctx.Done():
 	}
 }
 
-// runStep is the task of idle.ClassHandshake.
+// runStep is the task of cpu.ClassHandshake.
 func (q *handshakeQueue) runStep() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -100,7 +100,7 @@ func (q *handshakeQueue) runStep() {
 		close(q.waiters.Remove(oldest).(chan struct{}))
 	}
 	if q.waiters.Len() > 0 {
-		q.cpuQueue.SubmitTask(idle.ClassHandshake, q.runStep)
+		q.cpuQueue.SubmitTask(cpu.ClassHandshake, q.runStep)
 	} else {
 		notify.SendSignal(q.emptied)
 	}

@@ -10,13 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 func TestOldestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newHandshakeQueue(idle.NewQueue(), nil)
+		queue := newHandshakeQueue(cpu.NewQueue(), nil)
 		departing, disconnect := context.WithCancel(t.Context())
 		results := make([]error, 3)
 		for index, ctx := range []context.Context{departing, t.Context(), t.Context()} {
@@ -42,7 +42,7 @@ func TestOldestHandshakeWithAPeerIsAdmittedFirst(t *testing.T) {
 func TestAcceptsResumeAfterTheLastWaitingHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const waiterCount = 3
-		queue, isResumed := newHandshakeQueue(idle.NewQueue(), nil), false
+		queue, isResumed := newHandshakeQueue(cpu.NewQueue(), nil), false
 		queue.runStep() // Its signal must not end a later wait.
 		for range waiterCount {
 			queue.waiters.PushBack(make(chan struct{}))

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -45,7 +45,7 @@ type Options struct {
 	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
 	Connections *ConnectionTable
 	// CPUQueue admits TLS handshakes. Serve runs it until its connections have closed, and creates it if it is nil.
-	CPUQueue *idle.Queue
+	CPUQueue *cpu.Queue
 	Logger   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -68,7 +68,7 @@ type server struct {
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
 	if options.CPUQueue == nil {
-		options.CPUQueue = idle.NewQueue()
+		options.CPUQueue = cpu.NewQueue()
 	}
 	s := &server{
 		Options: options, handler: handler, stopping: ctx.Done(), handshakes: newHandshakeQueue(options.CPUQueue, options.Metrics),
@@ -81,7 +81,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	}
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.completeTLSConfig()
-		setBacklog(listener, backlogPerProcessor*idle.GetProcessorLimit())
+		setBacklog(listener, backlogPerProcessor*cpu.GetProcessorLimit())
 	}
 	if s.workers, err = newWorkerQueue(); err != nil {
 		return err

@@ -3,7 +3,7 @@ package httpserver
 import (
 	"sync"
 
-	"bitlark.example/bitlark/internal/host/idle"
+	"bitlark.example/bitlark/internal/host/cpu"
 )
 
 // eventSet has the reasons for which a connection needs a worker.
@@ -107,7 +107,7 @@ type workerQueue struct {
 
 // newWorkerQueue returns a queue that the caller must close.
 func newWorkerQueue() (q *workerQueue, err error) {
-	q = &workerQueue{maxIdleCount: idle.GetProcessorLimit()}
+	q = &workerQueue{maxIdleCount: cpu.GetProcessorLimit()}
 	q.needed.L = &q.mu
 	q.poller, err = newPoller(q)
 	return q, err

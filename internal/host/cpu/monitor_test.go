@@ -1,4 +1,4 @@
-package saturation
+package cpu
 
 import (
 	"context"
@@ -9,12 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 func newTestMonitor() *Monitor {
-	return NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue(), func(time.Time) {})
+	return NewMonitor(slog.New(slog.DiscardHandler), NewQueue(), func(time.Time) {})
 }
 
 func TestOnlySustainedDelayIsSaturation(t *testing.T) {
@@ -76,8 +75,8 @@ func TestLongBurstsInAnOrderedQueueAreSaturation(t *testing.T) {
 		var elapsed time.Duration
 		monitor := newTestMonitor()
 		for ; elapsed < 21*time.Second; elapsed += probeInterval {
-			if monitor.queue = idle.NewQueue(); elapsed%(2*time.Second) < burst {
-				monitor.queue.SubmitTask(idle.ClassDelivery, func() {})
+			if monitor.queue = NewQueue(); elapsed%(2*time.Second) < burst {
+				monitor.queue.SubmitTask(ClassDelivery, func() {})
 			}
 			monitor.recordProbe(0)
 		}
@@ -95,7 +94,7 @@ func TestHandshakesUseSpareCPUTimeWithoutCausingSaturation(t *testing.T) {
 			if probeIndex >= 0 {
 				handshakeCount += monitor.handshakeLimit
 			}
-			monitor.recordProbe(map[bool]time.Duration{true: idle.MinQueueDelay}[monitor.handshakeLimit > spareCount])
+			monitor.recordProbe(map[bool]time.Duration{true: MinQueueDelay}[monitor.handshakeLimit > spareCount])
 		}
 		if mean := handshakeCount / probeCount; mean < max(spareCount/2, 1) || mean > max(2*spareCount, 1) || monitor.IsSaturated() != (spareCount == 0) {
 			t.Errorf("CPU time for %d handshakes in each interval admitted %d, with IsSaturated %t", spareCount, mean, monitor.IsSaturated())

@@ -1,4 +1,4 @@
-package saturation
+package cpu
 
 import (
 	"log/slog"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
@@ -14,14 +13,14 @@ func TestEvacuatedViewersDoNotTimeOutAtARunningServer(t *testing.T) {
 	const viewerCount = 200
 	// Handshakes cost no time here, so only the monitor's limit delays them.
 	countTimeouts := func(probeDelay time.Duration) (waitingCount int) {
-		monitor := NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue(), func(time.Time) {})
+		monitor := NewMonitor(slog.New(slog.DiscardHandler), NewQueue(), func(time.Time) {})
 		for range windowLength {
 			monitor.recordProbe(probeDelay)
 		}
 		waitingCount = viewerCount
 		for range client.DefaultStallTimeout / probeInterval {
 			for range waitingCount {
-				monitor.queue.SubmitTask(idle.ClassHandshake, func() { waitingCount-- })
+				monitor.queue.SubmitTask(ClassHandshake, func() { waitingCount-- })
 				monitor.queue.RunTurn()
 			}
 			monitor.recordProbe(probeDelay)
@@ -31,7 +30,7 @@ func TestEvacuatedViewersDoNotTimeOutAtARunningServer(t *testing.T) {
 	if count := countTimeouts(0); count > 0 {
 		t.Fatalf("%d of %d viewers timed out at an idle server, expected 0", count, viewerCount)
 	}
-	count := countTimeouts(idle.MinQueueDelay)
+	count := countTimeouts(MinQueueDelay)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if count > 0 {
 			t.Errorf("%d of %d viewers had no handshake after %v, expected 0", count, viewerCount, client.DefaultStallTimeout)

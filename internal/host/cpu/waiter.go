@@ -1,7 +1,4 @@
-// Package idle lets low-priority work wait until the process has nothing else to run. Go's
-// scheduler has no priorities, but it polls the network only when a processor has no runnable
-// goroutine, and otherwise every 10 ms.
-package idle
+package cpu
 
 import (
 	"cmp"

@@ -1,11 +1,10 @@
-package saturation
+package cpu
 
 import (
 	"log/slog"
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -21,7 +20,7 @@ type sharedCore struct {
 func newSharedCore(serverCount int) *sharedCore {
 	core := &sharedCore{}
 	for range serverCount {
-		core.monitors = append(core.monitors, NewMonitor(slog.New(slog.DiscardHandler), idle.NewQueue(), func(time.Time) {}))
+		core.monitors = append(core.monitors, NewMonitor(slog.New(slog.DiscardHandler), NewQueue(), func(time.Time) {}))
 	}
 	return core
 }
@@ -32,7 +31,7 @@ func (c *sharedCore) runProbeInterval(deliveryTime time.Duration) (handshakeCoun
 	c.handshakeCount = 0
 	for _, monitor := range c.monitors {
 		for range probeInterval / handshakeTime {
-			monitor.queue.SubmitTask(idle.ClassHandshake, func() { c.handshakeCount++ })
+			monitor.queue.SubmitTask(ClassHandshake, func() { c.handshakeCount++ })
 			monitor.queue.RunTurn()
 		}
 	}

@@ -1,5 +1,4 @@
-// Package saturation detects that a process gets less CPU time than it needs.
-package saturation
+package cpu
 
 import (
 	"context"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"bitlark.example/bitlark/internal/host/idle"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -32,7 +30,7 @@ const (
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
 	logger      *slog.Logger
-	queue       *idle.Queue
+	queue       *Queue
 	onCongested func(now time.Time)
 
 	isSaturated, isCongested atomic.Bool
@@ -52,7 +50,7 @@ type probe struct {
 
 // NewMonitor returns a Monitor that logs saturation, and reports it to queue. Deliveries that wait
 // there count as a late probe. It calls onCongested after each probe while IsCongested is true.
-func NewMonitor(logger *slog.Logger, queue *idle.Queue, onCongested func(now time.Time)) *Monitor {
+func NewMonitor(logger *slog.Logger, queue *Queue, onCongested func(now time.Time)) *Monitor {
 	return &Monitor{logger: logger, queue: queue, onCongested: onCongested, handshakeLimit: maxHandshakeLimit, warningLog: rate.Sometimes{Interval: time.Minute}}
 }
 
@@ -72,7 +70,7 @@ func (m *Monitor) GetQueueDelay() time.Duration {
 
 // Run returns nil within one probe of the end of ctx.
 func (m *Monitor) Run(ctx context.Context) error {
-	waiter, err := idle.NewWaiter()
+	waiter, err := NewWaiter()
 	if err != nil {
 		return err
 	}
@@ -94,7 +92,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 func (m *Monitor) recordProbe(delay time.Duration) {
 	// One stall, however long, is no saturation.
 	intervalCount := min(1+int(max(delay, 0)/probeInterval), minDelayedCount/2)
-	isLate, hasDeliveries := delay >= idle.MinQueueDelay, m.queue.HasTask(idle.ClassDelivery)
+	isLate, hasDeliveries := delay >= MinQueueDelay, m.queue.HasTask(ClassDelivery)
 	if m.delayedIntervals <<= intervalCount; isLate || hasDeliveries {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package idle
+package cpu
 
 import "syscall"
 
