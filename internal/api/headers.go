@@ -10,7 +10,7 @@ import (
 
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
 	HeaderRaid + ", " + HeaderRaidDelay + ", " + HeaderRaidID + ", " +
-	HeaderServer + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
+	HeaderServer + ", " + HeaderOffset + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
 	HeaderDigest + ", Link, Location, Retry-After"
 
 // Header values that all responses share. They are never modified.

@@ -61,6 +61,8 @@ type Options struct {
 	IsCongested func() bool
 	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
 	IsRecovering func() bool
+	// MayContinueResponse is access.Guard.MayContinueResponse. Only requests for parts need it.
+	MayContinueResponse func(stream, signature string) bool
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr

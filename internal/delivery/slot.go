@@ -63,12 +63,20 @@ type viewerProgress struct {
 	history                    selection.History
 	// replayedUntil is that of the latest selection.Choice.
 	replayedUntil time.Time
+	// streamedUntil is where the latest streamed response has ended early. Its continuation is no repeat.
+	streamedUntil bytePosition
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
 	// lostKeys identify the repetition of the latest request, while its body is incomplete at its deadline.
 	lostKeys []uint64
 	// dueRaid is the latest raid that a response has announced after its countdown.
 	dueRaid raid.Notice
+}
+
+// bytePosition names the first offset bytes of the segment number.
+type bytePosition struct {
+	number uint64
+	offset int
 }
 
 // discardEstimate makes the next body a first one, which measures the link again.

@@ -130,6 +130,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.heldStreamsFile = newHeldStreamsFile(settings.DataDir, s.ingest, s.Logger)
 	s.addServices(s.heldStreamsFile.saveChanges)
 	raids := raid.New(hub)
+	guard := &access.Guard{Self: s.self.ID, Policies: policyStore{s}, Leases: s.leases, Signer: s.signer}
 	s.delivery = delivery.New(delivery.Options{
 		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:           func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
@@ -138,6 +139,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
+		MayContinueResponse:  guard.MayContinueResponse,
 		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
@@ -145,7 +147,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 
-	guard := &access.Guard{Self: s.self.ID, Policies: policyStore{s}, Leases: s.leases, Signer: s.signer}
 	mux := newMux(access.Options{Viewers: guard}, s.Metrics, s.checkDiskAndHealth)
 	s.waitUntilReady = func(ctx context.Context) {
 		directoryAgent.WaitUntilReady(ctx)

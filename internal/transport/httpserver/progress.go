@@ -56,6 +56,8 @@ type bodyWatch struct {
 	endOffset     uint64 // 0 until the connection closes. A FIN and a TLS alert follow it.
 	startBusyTime time.Duration
 	forecast      bodyForecast
+	// isStartMarked is true from MarkBodyStart until the connection's next request.
+	isStartMarked bool
 }
 
 func getSender(socket net.Conn) sender {
@@ -80,7 +82,7 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 	w := &c.bodyWatch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.size, w.deadline, w.observer, w.forecast = size, deadline, observer, (bodyForecast{}); observer != nil {
+	if w.size, w.deadline, w.observer, w.forecast = size, deadline, observer, (bodyForecast{}); observer != nil && !w.isStartMarked {
 		w.startOffset, _, w.startBusyTime, _ = w.sender.ReadSendProgress() // After an error, the final read fails too.
 	}
 	timeout := time.Until(deadline)
@@ -91,6 +93,17 @@ func WatchBody(ctx context.Context, size int, deadline time.Time, observer BodyO
 		w.timer = time.AfterFunc(timeout, w.enforceDeadline)
 	} else {
 		w.timer.Reset(timeout)
+	}
+}
+
+// MarkBodyStart precedes a body whose size and deadline are not known yet. The measurement of its WatchBody starts here.
+func MarkBodyStart(ctx context.Context) {
+	if c := getConnection(ctx); c != nil && c.bodyWatch.sender != nil {
+		w := &c.bodyWatch
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.startOffset, _, w.startBusyTime, _ = w.sender.ReadSendProgress() // After an error, the final read fails too.
+		w.isStartMarked = true
 	}
 }
 
@@ -112,7 +125,7 @@ func (w *bodyWatch) markEnd() time.Time {
 func (w *bodyWatch) finishBody() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.deadline.IsZero() {
+	if w.isStartMarked = false; !w.deadline.IsZero() {
 		w.timer.Stop()
 		if w.deadline = (time.Time{}); w.observer != nil {
 			w.reportProgress(w.measureBody())
