@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/node"
 )
 
@@ -50,7 +51,7 @@ func (*InitCommand) Help() string {
 // Run fails for a cluster that has a history.
 func (*InitCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 	return parent.useEtcd(func(etcd *metadata.Maintenance) error {
-		err := etcd.InitializeCluster(ctx, metadata.DetectionTime)
+		err := etcd.InitializeCluster(ctx, store.DetectionTime)
 		if err == nil {
 			fmt.Println("Initialized the cluster. Servers and directory nodes that wait start now.")
 		}

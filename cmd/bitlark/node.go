@@ -10,8 +10,8 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/host"
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/node"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 )
 
@@ -31,7 +31,7 @@ func (f processFlags) newEnvironment(terminated terminationSignal) node.Environm
 func runNode[Settings any](ctx context.Context, run func(context.Context, Settings, node.Environment) error, settings Settings, environment node.Environment) error {
 	for {
 		err := run(ctx, settings, environment)
-		if !errors.Is(err, metadata.ErrRestored) && !errors.Is(err, segmentlog.ErrEntriesReadable) {
+		if !errors.Is(err, recovery.ErrRestored) && !errors.Is(err, segmentlog.ErrEntriesReadable) {
 			return err
 		}
 		environment.Logger.Warn(err.Error() + "; the node starts again")

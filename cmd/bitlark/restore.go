@@ -12,6 +12,8 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 // RestoreCommand starts a new generation of etcd's contents.
@@ -63,7 +65,7 @@ func (c *RestoreCommand) Run(ctx context.Context, parent *EtcdCommand) error {
 
 func (c *RestoreCommand) readBackup() (backup metadata.Backup, err error) {
 	if c.File == "" {
-		return metadata.Backup{Version: metadata.FormatVersion}, nil
+		return metadata.Backup{Version: store.FormatVersion}, nil
 	}
 	content, err := os.ReadFile(c.File)
 	if err != nil {
@@ -75,14 +77,14 @@ func (c *RestoreCommand) readBackup() (backup metadata.Backup, err error) {
 	return backup, nil
 }
 
-func printRestoreResult(result metadata.RestoreResult) {
+func printRestoreResult(result recovery.RestoreResult) {
 	if status := result.Status; status.MissingCount > 0 {
 		fmt.Printf("The restore has NOT finished. It waits for the reports of these former servers:\n%s\n"+
 			"Start them, and it finishes by itself. Only for those that have stopped permanently, run:\n"+
 			"  bitlark etcd restore --continue --remove-stopped=ID,ID,...\n", status.FormatMissingServers())
-		if slices.Contains(status.MissingServers, metadata.UnknownServers) {
+		if slices.Contains(status.MissingServers, recovery.UnknownServers) {
 			fmt.Printf("%s means that no backup or node has listed the servers yet. Remove it only after every server that has its data-dir has started.\n",
-				metadata.UnknownServers)
+				recovery.UnknownServers)
 		}
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 const (
@@ -192,7 +193,7 @@ func (s *Service) removeNode(request *http.Request) (struct{}, error) {
 	_, err := s.findMember(request)
 	if err == nil {
 		err = s.options.Metadata.RemoveMember(ctx, id)
-	} else if removalErr := s.options.Metadata.RemoveFormerServers(ctx, id); !errors.Is(removalErr, metadata.ErrNotFormerServer) {
+	} else if removalErr := s.options.Metadata.RemoveFormerServers(ctx, id); !errors.Is(removalErr, recovery.ErrNotFormerServer) {
 		err = removalErr // A fence also waits for servers that the roster lacks.
 	}
 	if errors.Is(err, metadata.ErrMemberLive) {

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 // Backup holds the contents of etcd that cannot be recomputed. It has no stream records: they are
@@ -35,44 +34,31 @@ type Backup struct {
 }
 
 // Maintenance changes etcd as a whole. It is not a member of the cluster.
-type Maintenance struct{ client *Client }
+type Maintenance struct {
+	*recovery.Operator
+	client *Client
+}
 
 // NewMaintenance uses the Endpoints, TLS, Dial and IsRunning of options. The caller must call Close.
 func NewMaintenance(options Options) (*Maintenance, error) {
 	client, err := NewClient(options)
-	return &Maintenance{client}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Maintenance{recovery.NewOperator(client.buildRecoveryOptions()), client}, nil
 }
 
 // Close closes the connections.
-func (m *Maintenance) Close() { m.client.endpoints.closeClients() }
+func (m *Maintenance) Close() { m.client.etcd.Close() }
 
 // CreateBackup reads the takedowns and the stream keys. Nodes may be running. It returns ErrHistoryLost for an
 // etcd that is empty, fenced or being restored, whose backup would replace a complete one as the newest.
-func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (Backup, error) {
-	before, err := m.readIntactGeneration(ctx)
-	if err != nil {
-		return Backup{}, err
-	}
-	backup, err := m.readBackup(ctx, now)
-	if err != nil {
-		return Backup{}, err
-	}
-	if after, err := m.readIntactGeneration(ctx); err != nil || after != before {
-		return Backup{}, cmp.Or(err, errGenerationChanged)
-	}
-	return backup, nil
-}
-
-func (m *Maintenance) readIntactGeneration(ctx context.Context) (Generation, error) {
-	response, err := m.client.endpoints.commitOperations(ctx, clientv3.OpGet(generationKey))
-	if err != nil {
-		return Generation{}, err
-	}
-	current, err := decodeRead[fence](response.Responses[0])
-	if err != nil || current.ID == "" || current.Loss != "" {
-		return Generation{}, fmt.Errorf("etcd is empty, fenced or being restored, so its backup would be incomplete: %w", ErrHistoryLost)
-	}
-	return current.Generation, nil
+func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (backup Backup, err error) {
+	err = m.ReadIntact(ctx, func() (err error) {
+		backup, err = m.readBackup(ctx, now)
+		return err
+	})
+	return backup, err
 }
 
 func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, error) {
@@ -91,19 +77,19 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	if err != nil {
 		return Backup{}, err
 	}
-	addresses, err := m.client.listRegisteredServers(ctx)
+	addresses, err := recovery.ListRegisteredServers(ctx, m.client.etcd)
 	if err != nil {
 		return Backup{}, err
 	}
 	return Backup{
-		Version: FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
+		Version: store.FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
 		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses,
 	}, nil
 }
 
 func (b Backup) checkContents(now time.Time) error {
-	if b.Version != FormatVersion {
-		return fmt.Errorf("backup has format version %d, expected %d", b.Version, FormatVersion)
+	if b.Version != store.FormatVersion {
+		return fmt.Errorf("backup has format version %d, expected %d", b.Version, store.FormatVersion)
 	}
 	if now.Before(b.CreatedAt) {
 		return fmt.Errorf("this host's clock shows %v, which is before the backup's creation at %v", now, b.CreatedAt)
@@ -114,4 +100,12 @@ func (b Backup) checkContents(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// RequestRestore checks backup and calls recovery.Operator.SubmitRequest.
+func (m *Maintenance) RequestRestore(ctx context.Context, now time.Time, backup Backup) error {
+	if err := backup.checkContents(now); err != nil {
+		return err
+	}
+	return m.SubmitRequest(ctx, now, backup, recovery.NewServerAddresses(backup.Servers, backup.ServerAddresses))
 }

@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
 	defer maintenance.Close()
 	now := time.Now()
 	newBackup := func(streamCount int, digestByte string) metadata.Backup {
-		backup := metadata.Backup{Version: metadata.FormatVersion, KeyDigests: make(map[string][]byte)}
+		backup := metadata.Backup{Version: store.FormatVersion, KeyDigests: make(map[string][]byte)}
 		for index := range streamCount {
 			backup.KeyDigests[fmt.Sprint("stream-", index)] = []byte(strings.Repeat(digestByte, 32))
 		}
@@ -33,7 +34,7 @@ func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
 	}
 	for expected, backup := range map[string]metadata.Backup{
 		"format version 0":            {},
-		"before the backup":           {Version: metadata.FormatVersion, CreatedAt: now.Add(time.Hour)},
+		"before the backup":           {Version: store.FormatVersion, CreatedAt: now.Add(time.Hour)},
 		"invalid name or key digest":  newBackup(1, "too long"),
 		"behind the previous restore": newBackup(2, "b"),
 	} {
@@ -75,7 +76,7 @@ func TestRestoreDeletesWriterKeysWithoutCausingAFence(t *testing.T) {
 			t.Errorf("etcd has %d writer keys (%v), expected 1", keyCount, err)
 		}
 	})
-	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); err != nil {
+	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion}); err != nil {
 		t.Fatal(err)
 	}
 	if keyCount, err := maintenance.CountWriterKeys(t.Context()); err != nil || keyCount != 0 {

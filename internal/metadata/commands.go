@@ -13,12 +13,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/batching"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	// commandPrefix has the commandLog of each stream with a recent command; see CollectGarbage.
-	commandPrefix = keyRoot + "commands/"
+	commandPrefix = store.KeyRoot + "commands/"
 	// commandLogLength bounds the commands that can pass one call while it is still being repeated. A copy that
 	// arrives after its call has ended needs no entry: its condition fails.
 	commandLogLength = 16
@@ -74,19 +76,34 @@ type streamChange struct {
 
 func (c streamChange) getKeyEntry() KeyEntry { return KeyEntry{Key: *c.key, Takedown: c.takedown} }
 
+// CommandStore applies each admin command at most once: key replacements, takedowns and announced raids.
+type CommandStore struct {
+	subject
+	membership   *Membership
+	streams      *StreamStore
+	keys         *KeyStore
+	replacements *batching.Queue[streamWrite, int64]
+}
+
+func newCommandStore(shared subject, membership *Membership, streams *StreamStore, keys *KeyStore) *CommandStore {
+	commands := &CommandStore{subject: shared, membership: membership, streams: streams, keys: keys}
+	commands.replacements = commands.newReplacementQueue()
+	return commands
+}
+
 // commitCommand applies the result of buildChange at most once, and never after a later command of stream.
 // It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
-func (c *Client) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current StreamKey) (streamChange, error)) error {
+func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current StreamKey) (streamChange, error)) error {
 	command, logKey := api.GetCommand(ctx), commandPrefix+stream
 	entry := commandEntry{Kind: kind, CallID: hashCallID(command.ID), RequestID: rand.Uint64()}
 	var change streamChange
 	for {
 		// A restore changes the other keys but not the log.
-		current, err := c.readBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
+		current, err := c.etcd.ReadBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
 		if err != nil {
 			return err
 		}
-		log, logErr := decodeRead[commandLog](current[logKey])
+		log, logErr := store.DecodeRead[commandLog](current[logKey])
 		key, err := decodeStreamKey(current[digestPrefix+stream], current[orderPrefix+stream])
 		if err := errors.Join(logErr, err); err != nil {
 			return err
@@ -101,7 +118,7 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 		if err := command.CheckVersion(c.formatVersion(current)); err != nil || log.isApplied(entry) {
 			return err
 		}
-		if getModRevision(current[takedownPrefix+stream]) != 0 { // No first key follows a takedown, even one without an order.
+		if store.GetModRevision(current[takedownPrefix+stream]) != 0 { // No first key follows a takedown, even one without an order.
 			key.Order = max(key.Order, migratedOrder)
 		}
 		if change, err = buildChange(key); err != nil {
@@ -109,7 +126,7 @@ func (c *Client) commitCommand(ctx context.Context, stream string, kind commandK
 		}
 		log.Entries = append(log.Entries[max(len(log.Entries)+1-commandLogLength, 0):], entry)
 		write := streamWrite{stream, change}
-		write.conditions, write.writes = append(current.compareUnchanged(), change.conditions...), append(change.writes, clientv3.OpPut(logKey, encodeValue(log)))
+		write.conditions, write.writes = append(current.CompareUnchanged(), change.conditions...), append(change.writes, clientv3.OpPut(logKey, store.EncodeValue(log)))
 		revision, err := c.commitStreamWrite(ctx, write)
 		if err != nil {
 			return err
@@ -133,19 +150,12 @@ func hashCallID(id string) uint64 {
 }
 
 // formatVersion returns a value that changes with each of the keys, and never recurs.
-func (c *Client) formatVersion(current readSet) string {
+func (c *CommandStore) formatVersion(current store.ReadSet) string {
 	var revision int64
 	for _, read := range current {
-		revision = max(revision, getModRevision(read))
+		revision = max(revision, store.GetModRevision(read))
 	}
-	return fmt.Sprintf("%s-%d", c.GetPosition().Generation.ID, revision)
-}
-
-// readBatched reads keys in a transaction that it shares with concurrent reads.
-func (c *Client) readBatched(ctx context.Context, keys ...string) (readSet, error) {
-	return readKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
-		return c.reads.commitOperations(ctx, keys[0], reads...)
-	}, keys...)
+	return fmt.Sprintf("%s-%d", c.etcd.GetPosition().Generation.ID, revision)
 }
 
 // streamWrite is the transaction of one command.
@@ -155,27 +165,27 @@ type streamWrite struct {
 }
 
 // commitStreamWrite returns the revision of write, or 0 if it was not applied.
-func (c *Client) commitStreamWrite(ctx context.Context, write streamWrite) (revision int64, err error) {
+func (c *CommandStore) commitStreamWrite(ctx context.Context, write streamWrite) (revision int64, err error) {
 	if write.key != nil {
 		write.writes = append(write.writes, buildKeyWrites(write.stream, *write.key)...)
 	}
 	if write.key != nil && !write.getKeyEntry().isFirstKey() {
 		revision, err = c.submitRevocation(ctx, write)
 	} else {
-		var result transactionResult
-		result, err = c.swaps.commitOperations(ctx, commandPrefix+write.stream, clientv3.OpTxn(write.conditions, write.writes, nil))
+		var result store.TransactionResult
+		result, err = c.etcd.Writes.CommitOperations(ctx, commandPrefix+write.stream, clientv3.OpTxn(write.conditions, write.writes, nil))
 		revision = getCommitRevision(result, err)
 	}
 	if revision != 0 && write.key != nil {
-		c.keys.storeKey(write.stream, *write.key, revision, time.Time{}) // The first upload probably comes to this node too.
+		c.keys.cache.storeKey(write.stream, *write.key, revision, time.Time{}) // The first upload probably comes to this node too.
 	}
 	return revision, err
 }
 
 // getCommitRevision returns the revision of result if its first operation is a transaction that has succeeded, and otherwise 0.
-func getCommitRevision(result transactionResult, err error) int64 {
-	if err != nil || !result.responses[0].GetResponseTxn().Succeeded {
+func getCommitRevision(result store.TransactionResult, err error) int64 {
+	if err != nil || !result.Responses[0].GetResponseTxn().Succeeded {
 		return 0
 	}
-	return result.revision
+	return result.Revision
 }

@@ -19,6 +19,8 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/etcdserver"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -65,7 +67,7 @@ func TestQuorumOfTwoHistoriesServesNobody(t *testing.T) {
 	divergeMember(etcd.Members[0])
 	for _, member := range etcd.Members[:2] {
 		testwait.WaitUntil(t, time.Minute, func() error {
-			if err := member.CheckHistory(); !errors.Is(err, metadata.ErrDiverged) {
+			if err := member.CheckHistory(); !errors.Is(err, recovery.ErrDiverged) {
 				return fmt.Errorf("health = %w, expected ErrDiverged", err)
 			}
 			return nil
@@ -77,7 +79,7 @@ func TestQuorumOfTwoHistoriesServesNobody(t *testing.T) {
 	if _, err := maintenance.CreateBackup(ctx, time.Now()); err == nil {
 		t.Error("a read succeeded, expected a timeout")
 	}
-	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); err == nil {
+	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion}); err == nil {
 		t.Error("the restore succeeded, expected an error")
 	}
 	requireSuccess(t, etcd.StartMember(t, 2))
@@ -93,7 +95,7 @@ func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
 	member := openMaintenance(t, etcd).GetEtcdClient()
 	_, err := member.Get(t.Context(), "/") // The member has now applied the fence.
 	requireSuccess(t, err)
-	fenced, err := metadata.ReadMemberState(t.Context(), member)
+	fenced, err := recovery.ReadMemberState(t.Context(), member)
 	requireSuccess(t, err)
 	etcd.StopMember[1]()
 	etcd.StopMember[2]()
@@ -114,7 +116,7 @@ func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
 		own := fenced
 		own.Revision += test.laterCount
 		own.Generation.ModRevision, own.Generation.Value = own.Revision, fmt.Sprintf(`{"version":1,"value":{"id":"own","number_floor":%d}}`, test.numberFloor)
-		if err := own.CheckContinued(t.Context(), member); err == nil || errors.Is(err, metadata.ErrDiverged) != test.isDiverged {
+		if err := own.CheckContinued(t.Context(), member); err == nil || errors.Is(err, recovery.ErrDiverged) != test.isDiverged {
 			t.Errorf("check against %s = %v, expected an error that is ErrDiverged: %v", name, err, test.isDiverged)
 		}
 	}
@@ -133,7 +135,7 @@ func TestRestoreRefusesEndpointsWithDifferentHistories(t *testing.T) {
 		maintenance, err := metadata.NewMaintenance(options)
 		requireSuccess(t, err)
 		t.Cleanup(maintenance.Close)
-		if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}); !errors.Is(err, metadata.ErrDiverged) {
+		if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion}); !errors.Is(err, recovery.ErrDiverged) {
 			t.Errorf("restore with a round trip of %v = %v, expected ErrDiverged", roundTrip, err)
 		}
 	}
@@ -178,7 +180,7 @@ type earlyReadKV struct{ etcdserverpb.KVClient }
 
 func (k earlyReadKV) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, options ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
 	if !request.Success[0].GetRequestRange().GetSerializable() {
-		ctx = grpcmetadata.NewOutgoingContext(ctx, grpcmetadata.Pairs(metadata.ComparisonHeader, "1"))
+		ctx = grpcmetadata.NewOutgoingContext(ctx, grpcmetadata.Pairs(recovery.ComparisonHeader, "1"))
 	}
 	return k.KVClient.Txn(ctx, request, options...)
 }
@@ -190,7 +192,7 @@ func TestCheckOfAMemberEndsOnceThatMissesItsLeader(t *testing.T) {
 	maintenance := openMaintenance(t, etcd)
 	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return earlyReadKV{next} })
 	member := maintenance.GetEtcdClient()
-	state, err := metadata.ReadMemberState(t.Context(), member)
+	state, err := recovery.ReadMemberState(t.Context(), member)
 	requireSuccess(t, err)
 	etcd.StopMember[1]()
 	etcd.StopMember[2]()
@@ -204,11 +206,11 @@ func TestCompactedRevisionIsNeitherAgreementNorDivergence(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	client, member := etcd.StartClient(t, newMember("a")), openMaintenance(t, etcd).GetEtcdClient()
-	state, err := metadata.ReadMemberState(t.Context(), member)
+	state, err := recovery.ReadMemberState(t.Context(), member)
 	requireSuccess(t, err)
 	_, err = member.Compact(t.Context(), swapRecord(t, client, metadata.StreamRecord{Stream: "s"}).Revision)
 	requireSuccess(t, err)
-	if err := state.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, metadata.ErrDiverged) {
+	if err := state.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, recovery.ErrDiverged) {
 		t.Errorf("check of a compacted revision = %v, expected ErrCompacted", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/notify"
 )
 
@@ -17,7 +18,7 @@ var ErrTooFewServers = errors.New("too few other servers are in service")
 
 // SetDrainingIfReplaceable is SetDraining in a transaction that requires minOtherCount other servers to be in
 // service. So concurrent calls cannot count on each other's servers. After an error this node is not draining.
-func (c *Client) SetDrainingIfReplaceable(ctx context.Context, minOtherCount int) error {
+func (c *Membership) SetDrainingIfReplaceable(ctx context.Context, minOtherCount int) error {
 	if err := c.registration.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("wait for the registration of %q: %w", c.self.Load().ID, err)
 	}
@@ -36,14 +37,14 @@ func (c *Client) SetDrainingIfReplaceable(ctx context.Context, minOtherCount int
 }
 
 // storeDraining returns false if a registration has changed since it was read.
-func (c *Client) storeDraining(ctx context.Context, minOtherCount int) (isStored bool, err error) {
+func (c *Membership) storeDraining(ctx context.Context, minOtherCount int) (isStored bool, err error) {
 	draining := *c.self.Load()
 	draining.Draining = true
 	own, err := c.readRegistration(ctx, draining.ID)
 	if err != nil {
 		return false, err
 	}
-	stored, err := decodeRead[cluster.Member](own[memberPrefix+string(draining.ID)])
+	stored, err := store.DecodeRead[cluster.Member](own[store.MemberPrefix+string(draining.ID)])
 	switch {
 	case err != nil:
 		return false, err
@@ -56,14 +57,14 @@ func (c *Client) storeDraining(ctx context.Context, minOtherCount int) (isStored
 	if err != nil {
 		return false, err
 	}
-	conditions = append(conditions, own.compareUnchanged()...)
-	write := clientv3.OpPut(memberPrefix+string(draining.ID), encodeValue(&draining))
-	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(conditions, []clientv3.Op{write}, nil))
-	return err == nil && result.responses[0].GetResponseTxn().Succeeded, err
+	conditions = append(conditions, own.CompareUnchanged()...)
+	write := clientv3.OpPut(store.MemberPrefix+string(draining.ID), store.EncodeValue(&draining))
+	result, err := c.etcd.CommitMembership(ctx, store.WriteAccess, clientv3.OpTxn(conditions, []clientv3.Op{write}, nil))
+	return err == nil && result.Responses[0].GetResponseTxn().Succeeded, err
 }
 
 // compareReplacements returns the conditions that count servers other than drainingID stay in service, or ErrTooFewServers.
-func (c *Client) compareReplacements(ctx context.Context, drainingID cluster.NodeID, count int) ([]clientv3.Cmp, error) {
+func (c *Membership) compareReplacements(ctx context.Context, drainingID cluster.NodeID, count int) ([]clientv3.Cmp, error) {
 	others := slices.DeleteFunc(slices.Clone(c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions)),
 		func(listed cluster.Member) bool { return listed.ID == drainingID })
 	for count > 0 {
@@ -76,16 +77,16 @@ func (c *Client) compareReplacements(ctx context.Context, drainingID cluster.Nod
 			return nil, err
 		}
 		for _, id := range ids {
-			stored, err := decodeRead[cluster.Member](current[memberPrefix+string(id)])
+			stored, err := store.DecodeRead[cluster.Member](current[store.MemberPrefix+string(id)])
 			if err != nil {
 				return nil, err
 			}
 			other := &others[slices.IndexFunc(others, func(listed cluster.Member) bool { return listed.ID == id })]
-			other.Live, other.Draining = getModRevision(current[leasePrefix+string(id)]) != 0, stored.Draining
+			other.Live, other.Draining = store.GetModRevision(current[store.LeasePrefix+string(id)]) != 0, stored.Draining
 			other.CertificateUnusable = stored.CertificateUnusable
 		}
 		if slices.Equal(ids, selectReplacements(others, count)) {
-			return current.compareUnchanged(), nil
+			return current.CompareUnchanged(), nil
 		}
 	}
 	return nil, nil

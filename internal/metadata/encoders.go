@@ -8,11 +8,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 const (
 	// Only the expiry of a lease deletes a key of encoderPrefix, and a late copy of a write with an expired lease fails.
-	encoderPrefix = keyRoot + "encoders/"
+	encoderPrefix = store.KeyRoot + "encoders/"
 	// encoderLifetime is the time after its last swap at which an EncoderRecord is deleted.
 	encoderLifetime = 24 * time.Hour
 )
@@ -66,38 +68,44 @@ func (r EncoderRecord) NeedsRenewal() bool {
 	return !r.StoredAt.IsZero() && time.Since(r.StoredAt) > encoderLifetime/2
 }
 
+// EncoderStore keeps the EncoderRecord of each stream.
+type EncoderStore struct {
+	subject
+	encoderLease encoderLease
+}
+
 // GetEncoder returns the current record of stream. The read is linearizable.
-func (c *Client) GetEncoder(ctx context.Context, stream string) (EncoderRecord, error) {
-	result, err := c.reads.commitOperations(ctx, encoderPrefix+stream, clientv3.OpGet(encoderPrefix+stream))
+func (c *EncoderStore) GetEncoder(ctx context.Context, stream string) (EncoderRecord, error) {
+	result, err := c.etcd.Reads.CommitOperations(ctx, encoderPrefix+stream, clientv3.OpGet(encoderPrefix+stream))
 	if err != nil {
 		return EncoderRecord{}, fmt.Errorf("read the encoder of stream %q: %w", stream, err)
 	}
-	return decodeEncoderRead(result.responses[0])
+	return decodeEncoderRead(result.Responses[0])
 }
 
 // SwapEncoder stores record if the revision is still record.Revision, and returns what GetEncoder would directly
 // afterwards. Only that shows the outcome: a conflict may be with another attempt of the same call.
-func (c *Client) SwapEncoder(ctx context.Context, stream string, record EncoderRecord) (EncoderRecord, error) {
-	leaseID, err := c.encoderLease.getLeaseID(ctx, c.endpoints)
+func (c *EncoderStore) SwapEncoder(ctx context.Context, stream string, record EncoderRecord) (EncoderRecord, error) {
+	leaseID, err := c.encoderLease.getLeaseID(ctx, c.etcd)
 	if err != nil {
 		return EncoderRecord{}, fmt.Errorf("grant the lease of the encoder of stream %q: %w", stream, err)
 	}
 	key := encoderPrefix + stream
 	record.StoredAt = time.Now()
 	// Sections can be large, so the write does not share a transaction with those of other streams.
-	result, err := c.commitVerified(ctx, writeAccess,
-		newConditionalWrite(key, record.Revision, clientv3.OpPut(key, encodeValue(record), clientv3.WithLease(leaseID))), clientv3.OpGet(key))
+	result, err := c.etcd.CommitVerified(ctx, store.WriteAccess,
+		store.NewConditionalWrite(key, record.Revision, clientv3.OpPut(key, store.EncodeValue(record), clientv3.WithLease(leaseID))), clientv3.OpGet(key))
 	if err != nil {
 		c.encoderLease.current.Store(nil) // etcd may have lost the lease.
 		return EncoderRecord{}, fmt.Errorf("swap the encoder of stream %q: %w", stream, err)
 	}
-	return decodeEncoderRead(result.responses[1])
+	return decodeEncoderRead(result.Responses[1])
 }
 
 func decodeEncoderRead(response *etcdserverpb.ResponseOp) (EncoderRecord, error) {
-	stored, err := decodeRead[storedEncoder](response)
+	stored, err := store.DecodeRead[storedEncoder](response)
 	record := stored.migrateRecord()
-	record.Revision = getModRevision(response)
+	record.Revision = store.GetModRevision(response)
 	return record, err
 }
 
@@ -109,11 +117,11 @@ type grantedLease struct {
 	grantedAt time.Time
 }
 
-func (l *encoderLease) getLeaseID(ctx context.Context, endpoints *endpointSet) (clientv3.LeaseID, error) {
+func (l *encoderLease) getLeaseID(ctx context.Context, endpoints *store.Conn) (clientv3.LeaseID, error) {
 	if current := l.current.Load(); current != nil && time.Since(current.grantedAt) < time.Hour {
 		return current.id, nil
 	}
-	lease, err := endpoints.grantLease(ctx, encoderLifetime+time.Hour)
+	lease, err := endpoints.GrantLease(ctx, encoderLifetime+time.Hour)
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -17,19 +18,19 @@ import (
 func checkEncoding[T any](t *testing.T, value T, expected string) {
 	t.Helper()
 	expected = strings.NewReplacer("\n", "", "\t", "").Replace(expected)
-	if actual := encodeValue(value); actual != expected {
+	if actual := store.EncodeValue(value); actual != expected {
 		t.Errorf("encoded %T = %s, expected %s", value, actual, expected)
 	}
-	if actual, err := decodeValue[T](nil, []byte(expected)); err != nil || !reflect.DeepEqual(actual, value) {
+	if actual, err := store.DecodeValue[T](nil, []byte(expected)); err != nil || !reflect.DeepEqual(actual, value) {
 		t.Errorf("decoded %T = %+v, %v; expected %+v", value, actual, err, value)
 	}
 }
 
 func TestKeyNamesOfVersion1(t *testing.T) {
 	for actual, expected := range map[string]string{
-		memberPrefix: "/bitlark/nodes/member/", leasePrefix: "/bitlark/nodes/lease/",
+		store.MemberPrefix: "/bitlark/nodes/member/", store.LeasePrefix: "/bitlark/nodes/lease/",
 		activePrefix: "/bitlark/streams/", retiredPrefix: "/bitlark/retired/", digestPrefix: "/bitlark/keys/",
-		revocationKey: "/bitlark/revocation", generationKey: "/bitlark/generation",
+		revocationKey: "/bitlark/revocation", store.GenerationKey: "/bitlark/generation",
 	} {
 		if actual != expected {
 			t.Errorf("etcd key = %q, expected %q", actual, expected)
@@ -67,7 +68,7 @@ func TestOtherValuesOfVersion1(t *testing.T) {
 
 func TestFilesOfVersion1(t *testing.T) {
 	for encoded, expected := range map[string]any{
-		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation: Generation{"G", 9}, Revision: 12},
+		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation: Generation{ID: "G", NumberFloor: 9}, Revision: 12},
 		`{"version":1,"created_at":"2027-01-02T03:04:05Z","key_digests":{"show":"AQI="}}`: &Backup{
 			Version: 1, CreatedAt: time.Date(2027, time.January, 2, 3, 4, 5, 0, time.UTC), KeyDigests: map[string][]byte{"show": {1, 2}},
 		},
@@ -80,7 +81,7 @@ func TestFilesOfVersion1(t *testing.T) {
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
-	if _, err := decodeValue[string](nil, []byte(`{"version":2,"value":"show"}`)); err == nil {
+	if _, err := store.DecodeValue[string](nil, []byte(`{"version":2,"value":"show"}`)); err == nil {
 		t.Error("a value of version 2 was decoded, expected an error")
 	}
 }

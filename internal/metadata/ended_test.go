@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
@@ -62,7 +63,7 @@ func TestTakedownEndsTheBroadcastOfAHolderThatHasMissedIt(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEmptyEtcd(t, 1)
 	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{
-		Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}, Takedowns: map[string]metadata.Takedown{"s": {Epoch: liveRecord.Epoch + 1}},
+		Version: store.FormatVersion, Servers: []cluster.NodeID{"a"}, Takedowns: map[string]metadata.Takedown{"s": {Epoch: liveRecord.Epoch + 1}},
 	}))
 	other := liveRecord
 	other.Stream = "other"

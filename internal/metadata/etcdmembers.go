@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // EtcdMember is one member of the etcd cluster.
@@ -20,7 +22,7 @@ type EtcdMember struct {
 
 // ListEtcdMembers returns the members of the etcd cluster, ascending by PeerURL.
 func (m *Maintenance) ListEtcdMembers(ctx context.Context) ([]EtcdMember, error) {
-	response, err := callEtcd(ctx, m.client.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberListResponse, error) {
+	response, err := store.CallEtcd(ctx, m.client.etcd, func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberListResponse, error) {
 		return client.MemberList(ctx)
 	})
 	if err != nil {
@@ -43,9 +45,9 @@ func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]Etcd
 			return nil, fmt.Errorf("the etcd member at %s has not started; start or remove it before adding another", member.PeerURL)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, store.RequestTimeout)
 	defer cancel()
-	response, err := m.getPreferredClient().MemberAdd(ctx, []string{peerURL})
+	response, err := m.client.etcd.GetPreferredClient().MemberAdd(ctx, []string{peerURL})
 	if err != nil {
 		return nil, fmt.Errorf("add etcd member %q: %w", peerURL, err)
 	}
@@ -62,17 +64,12 @@ func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) ([
 	if index < 0 {
 		return nil, fmt.Errorf("etcd has no member with the name or peer URL %q", nameOrURL)
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, store.RequestTimeout)
 	defer cancel()
-	if _, err := m.getPreferredClient().MemberRemove(ctx, members[index].id); err != nil {
+	if _, err := m.client.etcd.GetPreferredClient().MemberRemove(ctx, members[index].id); err != nil {
 		return nil, fmt.Errorf("remove etcd member %q: %w", nameOrURL, err)
 	}
 	return slices.Delete(members, index, index+1), nil
-}
-
-// getPreferredClient is for requests that are not safe to repeat.
-func (m *Maintenance) getPreferredClient() *clientv3.Client {
-	return m.client.endpoints.clients[m.client.endpoints.preferred.Load()]
 }
 
 func convertEtcdMembers(messages []*etcdserverpb.Member) []EtcdMember {

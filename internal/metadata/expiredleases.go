@@ -7,43 +7,44 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // compareStoppedHolders returns the conditions for record.ExpiredHolders and record.RemovedHolders, or ErrMemberLive.
-func (c *Client) compareStoppedHolders(ctx context.Context, record StreamRecord) ([]clientv3.Cmp, error) {
+func (c *StreamStore) compareStoppedHolders(ctx context.Context, record StreamRecord) ([]clientv3.Cmp, error) {
 	conditions, err := c.compareExpiredLeases(ctx, record.ExpiredHolders)
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range record.RemovedHolders {
-		key := memberPrefix + string(id)
-		result, err := c.reads.commitOperations(ctx, key, clientv3.OpGet(key))
+		key := store.MemberPrefix + string(id)
+		result, err := c.etcd.Reads.CommitOperations(ctx, key, clientv3.OpGet(key))
 		if err != nil {
 			return nil, err
 		}
-		if getModRevision(result.responses[0]) != 0 {
+		if store.GetModRevision(result.Responses[0]) != 0 {
 			return nil, fmt.Errorf("holder %q is registered: %w", id, ErrMemberLive)
 		}
-		conditions = append(conditions, compareRevision(key, 0))
+		conditions = append(conditions, store.CompareRevision(key, 0))
 	}
 	return conditions, nil
 }
 
 // compareExpiredLeases returns conditions that hold only while none of holders has its lease, or
 // ErrMemberLive. A roster cannot replace them: it may be outdated, and a write may arrive late.
-func (c *Client) compareExpiredLeases(ctx context.Context, holders []Holder) ([]clientv3.Cmp, error) {
+func (c *StreamStore) compareExpiredLeases(ctx context.Context, holders []Holder) ([]clientv3.Cmp, error) {
 	var conditions []clientv3.Cmp
 	for _, holder := range holders {
-		key := leasePrefix + string(holder.ID)
-		result, err := c.reads.commitOperations(ctx, key, clientv3.OpGet(key))
+		key := store.LeasePrefix + string(holder.ID)
+		result, err := c.etcd.Reads.CommitOperations(ctx, key, clientv3.OpGet(key))
 		if err != nil {
 			return nil, err
 		}
-		bootID, err := decodeRead[cluster.BootID](result.responses[0])
+		bootID, err := store.DecodeRead[cluster.BootID](result.Responses[0])
 		if err != nil {
 			return nil, err
 		}
-		revision := getModRevision(result.responses[0])
+		revision := store.GetModRevision(result.Responses[0])
 		if revision != 0 && bootID == holder.BootID {
 			return nil, fmt.Errorf("holder %q: %w", holder.ID, ErrMemberLive)
 		}

@@ -7,11 +7,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // CountWriterKeys returns the number of writers that have a key in etcd.
 func (m *Maintenance) CountWriterKeys(ctx context.Context) (int, error) {
-	entries, _, err := m.client.listPrefix(ctx, writerPrefix)
+	entries, _, err := m.client.etcd.ListPrefix(ctx, store.WriterPrefix)
 	return len(entries), err
 }
 
@@ -23,24 +24,24 @@ func (c *Client) RegisterLargeFleet(ctx context.Context) error {
 	var writes []clientv3.Op
 	for index := range largeFleetMemberCount {
 		id := fmt.Sprint("stopped-", index)
-		writes = append(writes, clientv3.OpPut(memberPrefix+id, encodeValue(cluster.Member{ID: cluster.NodeID(id)})))
+		writes = append(writes, clientv3.OpPut(store.MemberPrefix+id, store.EncodeValue(cluster.Member{ID: cluster.NodeID(id)})))
 	}
-	return c.endpoints.commitInBatches(ctx, writes)
+	return c.etcd.CommitInBatches(ctx, writes)
 }
 
-// SkipUnchangedRaids calls skipUnchangedRevisions for the raids.
+// SkipUnchangedRaids calls SkipUnchangedRevisions for the raids.
 func (c *Client) SkipUnchangedRaids(ctx context.Context, revision int64, raidCount int) int64 {
-	return c.skipUnchangedRevisions(ctx, raidPrefix, revision, raidCount)
+	return c.etcd.SkipUnchangedRevisions(ctx, store.RaidPrefix, revision, raidCount)
 }
 
 // ExpireKnownServers ends the lifetime of the retained servers ids.
 func (c *Client) ExpireKnownServers(ids ...cluster.NodeID) {
-	c.retained.mu.Lock()
-	defer c.retained.mu.Unlock()
-	c.retained.keepServers(ids, -knownServerLifetime)
+	c.Membership.retained.mu.Lock()
+	defer c.Membership.retained.mu.Unlock()
+	c.Membership.retained.keepServers(ids, -knownServerLifetime)
 }
 
 // RepublishKeys calls republishKeys for the current fence.
 func (c *Client) RepublishKeys(ctx context.Context) error {
-	return c.republishKeys(ctx, c.history.getHistory().fence)
+	return c.republishKeys(ctx, c.etcd.GetHistory().Fence)
 }

@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -160,7 +161,7 @@ func TestRestoreNeverDeletesTheRecordOfARunningStream(t *testing.T) {
 		requireSuccess(t, holder.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "running", Epoch: 1, Live: true}}))
 	})
 	maintenance := openMaintenance(t, etcd)
-	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion})
 	requireSuccess(t, err)
 	// etcd counts the versions of a key from its last deletion, which would have emptied the stream lists.
 	response, err := maintenance.GetEtcdClient().Get(t.Context(), "/bitlark/streams/running")

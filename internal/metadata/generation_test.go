@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 func TestEvidenceOfOneNodeStopsAllNodes(t *testing.T) {
@@ -51,8 +52,8 @@ func TestNodeWithoutEvidenceWaitsForTheFencingDelay(t *testing.T) {
 	etcd.StartClient(t, newMember("first"))
 	startedAt := time.Now()
 	swapRecord(t, etcd.StartClient(t, newMember("new")), metadata.StreamRecord{Stream: "s"})
-	if actual := time.Since(startedAt); actual < metadata.FencingDelay {
-		t.Errorf("the first swap returned after %v, expected at least %v", actual, metadata.FencingDelay)
+	if actual := time.Since(startedAt); actual < store.FencingDelay {
+		t.Errorf("the first swap returned after %v, expected at least %v", actual, store.FencingDelay)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -36,7 +38,7 @@ func runUntilRestored(t *testing.T, client *metadata.Client) (waitForRestore fun
 		t.Helper()
 		select {
 		case err := <-result:
-			if !errors.Is(err, metadata.ErrRestored) {
+			if !errors.Is(err, recovery.ErrRestored) {
 				t.Errorf("Run = %v, expected ErrRestored", err)
 			}
 		case <-time.After(time.Minute):
@@ -79,12 +81,12 @@ func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
 	empty := newClient(t, etcd.NewOptions(t, newMember("empty")))
 	waitForRestore := runUntilRestored(t, empty)
 	requireUninitialized(t, empty)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*metadata.FencingDelay)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*store.FencingDelay)
 	defer cancel()
 	if empty.WaitForRegistration(ctx) == nil {
 		t.Fatal("the node has registered in an empty etcd")
 	}
-	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion})
 	requireSuccess(t, err)
 	waitForRestore()
 	if record, err := etcd.StartClient(t, newMember("restarted")).GetStream(t.Context(), "s"); err != nil || record.Ceiling < usedCeiling {
@@ -188,7 +190,7 @@ func TestInitializationStartsWaitingNodesOnce(t *testing.T) {
 	if err != nil || record.Ceiling != 0 {
 		t.Fatalf("record of a new cluster = %+v, %v; expected the ceiling 0", record, err)
 	}
-	if err := maintenance.InitializeCluster(t.Context(), 0); !errors.Is(err, metadata.ErrAlreadyInitialized) || errors.Is(err, metadata.ErrHistoryLost) {
+	if err := maintenance.InitializeCluster(t.Context(), 0); !errors.Is(err, recovery.ErrAlreadyInitialized) || errors.Is(err, metadata.ErrHistoryLost) {
 		t.Errorf("second initialization = %v, expected only ErrAlreadyInitialized", err)
 	}
 	swapRecord(t, client, record)

@@ -9,7 +9,7 @@ import (
 
 // WrapKV passes all reads and writes of c through the result of wrap. It must precede Run.
 func (c *Client) WrapKV(wrap func(etcdserverpb.KVClient) etcdserverpb.KVClient) {
-	for _, client := range c.endpoints.clients {
+	for _, client := range c.etcd.ListClients() {
 		client.KV = clientv3.NewKVFromKVClient(wrap(clientv3.RetryKVClient(client)), client)
 	}
 }
@@ -20,7 +20,7 @@ func (m *Maintenance) WrapKV(wrap func(etcdserverpb.KVClient) etcdserverpb.KVCli
 }
 
 // GetEtcdClient returns the client of the first endpoint.
-func (m *Maintenance) GetEtcdClient() *clientv3.Client { return m.client.endpoints.clients[0] }
+func (m *Maintenance) GetEtcdClient() *clientv3.Client { return m.client.etcd.ListClients()[0] }
 
 // ClaimRelay makes this node the relay of its region in place of the one that was stored at failedRevision.
 func (c *Client) ClaimRelay(ctx context.Context, failedRevision int64) {

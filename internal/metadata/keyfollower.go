@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
 
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -28,8 +29,8 @@ type keyChange struct {
 
 // keyFollower keeps the KeyTable and the keyCache of a Client current.
 type keyFollower struct {
-	client *Client
-	table  *KeyTable
+	keys  *KeyStore
+	table *KeyTable
 	// loaded is closed once the table has received the takedowns of etcd, fenced or not.
 	loaded     chan struct{}
 	markLoaded func()
@@ -39,27 +40,27 @@ type keyFollower struct {
 	mergedCopies map[string]bool
 }
 
-func newKeyFollower(client *Client, records []KeyTableRecord) *keyFollower {
+func newKeyFollower(keys *KeyStore, records []KeyTableRecord) *keyFollower {
 	loaded := make(chan struct{})
 	return &keyFollower{
-		client: client, table: NewKeyTable(records), loaded: loaded, markLoaded: sync.OnceFunc(func() { close(loaded) }),
+		keys: keys, table: NewKeyTable(records), loaded: loaded, markLoaded: sync.OnceFunc(func() { close(loaded) }),
 		catchUpLock: semaphore.NewWeighted(1),
 	}
 }
 
 // GetKeyTable returns this node's table. Run keeps it current.
-func (c *Client) GetKeyTable() *KeyTable { return c.keyFollower.table }
+func (c *KeyStore) GetKeyTable() *KeyTable { return c.keyFollower.table }
 
 // SyncKeyTable returns nil once the table has every change that was committed before the call. That takes one
 // read if the table is current.
-func (c *Client) SyncKeyTable(ctx context.Context) error {
+func (c *KeyStore) SyncKeyTable(ctx context.Context) error {
 	_, err := c.keyFollower.syncTable(ctx)
 	return err
 }
 
 // WatchTakedowns calls observe with all takedowns, by stream, once this node has read those of etcd, and then
 // with each new one until ctx ends.
-func (c *Client) WatchTakedowns(ctx context.Context, observe func(map[string]Takedown)) {
+func (c *KeyStore) WatchTakedowns(ctx context.Context, observe func(map[string]Takedown)) {
 	select {
 	case <-c.keyFollower.loaded:
 		c.GetKeyTable().ObserveTakedowns(ctx, observe)
@@ -70,33 +71,33 @@ func (c *Client) WatchTakedowns(ctx context.Context, observe func(map[string]Tak
 
 func (f *keyFollower) followChanges(ctx context.Context) {
 	listedFenceID := ""
-	for ok := true; ok; ok = timing.SleepFor(ctx, retryDelay) {
+	for ok := true; ok; ok = timing.SleepFor(ctx, store.RetryDelay) {
 		var err error
-		switch fenceID := f.client.GetFenceID(); fenceID {
+		switch fenceID := f.keys.etcd.GetFenceID(); fenceID {
 		case "":
 			err = f.watchChanges(ctx)
 		case listedFenceID:
-			timing.SleepFor(ctx, FencingDelay)
-			err = f.client.MergeKeyCopies(ctx)
+			timing.SleepFor(ctx, store.FencingDelay)
+			err = f.keys.MergeKeyCopies(ctx)
 		default:
 			if err = f.loadFencedTakedowns(ctx); err == nil {
 				listedFenceID = fenceID
 			}
 		}
 		if err != nil {
-			f.client.logger.Debug("key table is not followed", "error", err)
+			f.keys.logger.Debug("key table is not followed", "error", err)
 		}
 	}
 }
 
 // loadFencedTakedowns merges the takedowns of an old copy of etcd, and the tables that nodes have written back.
 func (f *keyFollower) loadFencedTakedowns(ctx context.Context) error {
-	takedowns, _, err := listValues[Takedown](ctx, f.client, takedownPrefix)
+	takedowns, _, err := store.ListValues[Takedown](ctx, f.keys.etcd, takedownPrefix)
 	if err != nil {
 		return err
 	}
 	f.table.MergeEntries(BuildKeyEntries(nil, takedowns))
-	if err := f.client.MergeKeyCopies(ctx); err != nil {
+	if err := f.keys.MergeKeyCopies(ctx); err != nil {
 		return err
 	}
 	f.markLoaded()
@@ -110,7 +111,7 @@ func (f *keyFollower) watchChanges(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	_, err = f.client.watchPrefix(ctx, revocationKey, "", revision, eventFunc(func(event *clientv3.Event) {
+	_, err = f.keys.etcd.WatchPrefix(ctx, revocationKey, "", revision, eventFunc(func(event *clientv3.Event) {
 		if _, err := f.applyChange(event.Kv); err != nil {
 			cancel(err)
 		} else if ctx.Err() == nil { // Otherwise an earlier change may be missing.
@@ -120,25 +121,25 @@ func (f *keyFollower) watchChanges(ctx context.Context) error {
 	return err
 }
 
-// eventFunc is a prefixObserver for a watch without a list.
+// eventFunc is a store.PrefixObserver for a watch without a list.
 type eventFunc func(*clientv3.Event)
 
-func (eventFunc) resetKeys([]*mvccpb.KeyValue, int64) {}
+func (eventFunc) ResetKeys([]*mvccpb.KeyValue, int64) {}
 
-func (applyEvent eventFunc) applyEvents(events []*clientv3.Event) {
+func (applyEvent eventFunc) ApplyEvents(events []*clientv3.Event) {
 	for _, event := range events {
 		applyEvent(event)
 	}
 }
 
 func (f *keyFollower) buildCursor(revision int64) KeyCursor {
-	generation := f.client.GetPosition().Generation
+	generation := f.keys.etcd.GetPosition().Generation
 	return KeyCursor{generation.ID, generation.NumberFloor, revision}
 }
 
 // applyChange merges one revision of revocationKey.
 func (f *keyFollower) applyChange(stored *mvccpb.KeyValue) (keyChange, error) {
-	change, err := decodeValue[keyChange](stored.Key, stored.Value)
+	change, err := store.DecodeValue[keyChange](stored.Key, stored.Value)
 	f.applyEntries(change.Entries, stored.ModRevision)
 	return change, err
 }
@@ -146,7 +147,7 @@ func (f *keyFollower) applyChange(stored *mvccpb.KeyValue) (keyChange, error) {
 // applyEntries records that etcd had entries at revision.
 func (f *keyFollower) applyEntries(entries KeyEntries, revision int64) {
 	for stream, entry := range entries {
-		f.client.keys.storeKey(stream, entry.Key, revision, time.Time{})
+		f.keys.cache.storeKey(stream, entry.Key, revision, time.Time{})
 	}
 	f.table.MergeEntries(entries)
 }
@@ -154,17 +155,17 @@ func (f *keyFollower) applyEntries(entries KeyEntries, revision int64) {
 // syncTable is SyncKeyTable, and returns a revision of etcd up to which the table is complete.
 func (f *keyFollower) syncTable(ctx context.Context) (int64, error) {
 	previous := f.table.GetCursor()
-	current, err := f.client.commitVerified(ctx, readAccess, clientv3.OpGet(revocationKey, clientv3.WithKeysOnly()))
+	current, err := f.keys.etcd.CommitVerified(ctx, store.ReadAccess, clientv3.OpGet(revocationKey, clientv3.WithKeysOnly()))
 	if err != nil {
 		return 0, err
 	}
-	if latest := f.buildCursor(getModRevision(current.responses[0])); latest != previous {
+	if latest := f.buildCursor(store.GetModRevision(current.Responses[0])); latest != previous {
 		if err := f.catchUp(ctx, previous, latest); err != nil {
 			return 0, fmt.Errorf("update the key table from %+v to %+v: %w", previous, latest, err)
 		}
 	}
 	f.markLoaded()
-	return current.revision, nil
+	return current.Revision, nil
 }
 
 func (f *keyFollower) catchUp(ctx context.Context, previous, latest KeyCursor) error {
@@ -177,7 +178,7 @@ func (f *keyFollower) catchUp(ctx context.Context, previous, latest KeyCursor) e
 	}
 	isComplete, err := f.replayChanges(ctx, f.table.GetCursor(), latest)
 	if err == nil && !isComplete {
-		f.client.keys.recordMissedChanges(latest.Revision)
+		f.keys.cache.recordMissedChanges(latest.Revision)
 		err = f.listTable(ctx)
 	}
 	if err == nil {
@@ -194,7 +195,7 @@ func (f *keyFollower) replayChanges(ctx context.Context, previous, latest KeyCur
 		return false, nil
 	}
 	for range maxReplayedChangeCount {
-		stored, err := f.client.endpoints.readKey(ctx, revocationKey, clientv3.WithRev(revision))
+		stored, err := f.keys.etcd.ReadKey(ctx, revocationKey, clientv3.WithRev(revision))
 		if errors.Is(err, rpctypes.ErrCompacted) {
 			return false, nil
 		} else if err != nil {
@@ -215,9 +216,9 @@ func (f *keyFollower) replayChanges(ctx context.Context, previous, latest KeyCur
 }
 
 func (f *keyFollower) listTable(ctx context.Context) error {
-	entries, _, err := f.client.listKeyEntries(ctx)
+	entries, _, err := f.keys.listKeyEntries(ctx)
 	if err == nil {
-		_, err = f.client.commitVerified(ctx, readAccess)
+		_, err = f.keys.etcd.CommitVerified(ctx, store.ReadAccess)
 	}
 	if err != nil {
 		return err
@@ -230,16 +231,16 @@ func (f *keyFollower) listTable(ctx context.Context) error {
 }
 
 // listKeyEntries returns the entry of every stream at one revision, including the first keys.
-func (c *Client) listKeyEntries(ctx context.Context) (KeyEntries, int64, error) {
-	takedowns, revision, err := listValues[Takedown](ctx, c, takedownPrefix)
+func (c *KeyStore) listKeyEntries(ctx context.Context) (KeyEntries, int64, error) {
+	takedowns, revision, err := store.ListValues[Takedown](ctx, c.etcd, takedownPrefix)
 	if err != nil {
 		return nil, 0, err
 	}
 	var orders map[string]keyOrder
 	var orderErr error
 	var orderList sync.WaitGroup
-	orderList.Go(func() { orders, _, orderErr = listValuesAt[keyOrder](ctx, c, orderPrefix, revision) })
-	digests, _, err := listValuesAt[[]byte](ctx, c, digestPrefix, revision)
+	orderList.Go(func() { orders, _, orderErr = store.ListValuesAt[keyOrder](ctx, c.etcd, orderPrefix, revision) })
+	digests, _, err := store.ListValuesAt[[]byte](ctx, c.etcd, digestPrefix, revision)
 	orderList.Wait()
 	return BuildKeyEntries(buildStreamKeys(digests, orders), takedowns), revision, errors.Join(err, orderErr)
 }

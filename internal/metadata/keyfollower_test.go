@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
@@ -58,7 +59,7 @@ func newKeyLossWithTable(t *testing.T, entries metadata.KeyEntries) *keyLoss {
 	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
 	k.options = k.etcd.NewOptions(t, newMember("a"))
 	k.options.KeyTable = []metadata.KeyTableRecord{{Entries: entries}}
-	k.backup = metadata.Backup{Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}}
+	k.backup = metadata.Backup{Version: store.FormatVersion, Servers: []cluster.NodeID{"a"}}
 	return k
 }
 

@@ -10,18 +10,21 @@ import (
 
 	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 const (
 	// keyCopyPrefix has the KeyEntries that nodes write back to a fenced etcd, in chunks that are named by their
 	// digest. Nearly all nodes have the same table, so a fleet stores it once, and each node checks that in one read.
-	keyCopyPrefix   = keyRoot + "recovery/keys/"
+	keyCopyPrefix   = recovery.KeyPrefix + "keys/"
 	tableCopyPrefix = keyCopyPrefix + "table/"
 	// usedKeyCopyPrefix has the keys in use that no table has.
 	usedKeyCopyPrefix = keyCopyPrefix + "used/"
 	// chunkBucketCount limits a difference between two tables to the chunks of one bucket.
 	chunkBucketCount = 64
-	// maxChunkLength entries stay far below maxBatchBytes.
+	// maxChunkLength entries stay far below store.MaxBatchBytes.
 	maxChunkLength = 512
 )
 
@@ -37,7 +40,7 @@ func encodeChunks(prefix string, entries KeyEntries, bucketCount uint64) map[str
 	}
 	for _, bucket := range buckets {
 		for _, chunk := range splitKeyEntries(bucket, maxChunkLength) {
-			encoded := encodeValue(chunk)
+			encoded := store.EncodeValue(chunk)
 			chunks[prefix+formatDigest(encoded)] = encoded
 		}
 	}
@@ -50,19 +53,19 @@ func formatDigest(encoded string) string { return fmt.Sprintf("%x", sha256.Sum25
 func computeTableDigest(entries KeyEntries) string {
 	entries = maps.Clone(entries)
 	maps.DeleteFunc(entries, func(_ string, entry KeyEntry) bool { return entry.isFirstKey() })
-	return formatDigest(encodeValue(entries))
+	return formatDigest(store.EncodeValue(entries))
 }
 
 // republishKeys returns nil once the etcd with the fence current has this node's keys in use and its table. The former
 // come first, because no disk has them.
-func (c *Client) republishKeys(ctx context.Context, current fence) error {
+func (c *KeyStore) republishKeys(ctx context.Context, current store.Fence) error {
 	table, used := c.GetKeyTable().listEntries(), make(KeyEntries)
-	for stream, key := range c.keys.listUsedKeys() {
+	for stream, key := range c.cache.listUsedKeys() {
 		if entry := migrateCurrentEntry(KeyEntry{Key: key}, table[stream].Takedown); entry.Key.Order > table[stream].Key.Order {
 			used[stream] = entry
 		}
 	}
-	ownPrefix := usedKeyCopyPrefix + string(c.self.Load().ID) + "/"
+	ownPrefix := usedKeyCopyPrefix + string(c.nodeID) + "/"
 	if err := c.writeMissingChunks(ctx, current, ownPrefix, encodeChunks(ownPrefix, used, 1)); err != nil {
 		return fmt.Errorf("write back %d stream keys in use: %w", len(used), err)
 	}
@@ -73,7 +76,7 @@ func (c *Client) republishKeys(ctx context.Context, current fence) error {
 }
 
 // writeMissingChunks writes one transaction of random chunks after each read, so nodes with equal tables share the work.
-func (c *Client) writeMissingChunks(ctx context.Context, current fence, prefix string, chunks map[string]string) error {
+func (c *KeyStore) writeMissingChunks(ctx context.Context, current store.Fence, prefix string, chunks map[string]string) error {
 	for len(chunks) > 0 {
 		storedKeys, err := c.listChunkKeys(ctx, prefix)
 		if err != nil {
@@ -84,21 +87,21 @@ func (c *Client) writeMissingChunks(ctx context.Context, current fence, prefix s
 		}
 		var writes []clientv3.Op
 		for key, encoded := range chunks {
-			writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, encoded)))
+			writes = append(writes, store.NewConditionalWrite(key, 0, clientv3.OpPut(key, encoded)))
 		}
 		if len(writes) == 0 {
 			break
 		}
 		rand.Shuffle(len(writes), func(a, b int) { writes[a], writes[b] = writes[b], writes[a] })
-		if err := c.endpoints.commitInGeneration(ctx, encodeValue(current), splitWrites(writes)[0]); err != nil {
+		if err := c.etcd.CommitInGeneration(ctx, store.EncodeValue(current), store.SplitWrites(writes)[0]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) listChunkKeys(ctx context.Context, prefix string) (keys []string, err error) {
-	stored, err := c.endpoints.readKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+func (c *KeyStore) listChunkKeys(ctx context.Context, prefix string) (keys []string, err error) {
+	stored, err := c.etcd.ReadKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", prefix, err)
 	}
@@ -110,7 +113,7 @@ func (c *Client) listChunkKeys(ctx context.Context, prefix string) (keys []strin
 
 // MergeKeyCopies merges the tables that nodes have written to a fenced etcd into this node's. It reads only the
 // chunks that differ from its own.
-func (c *Client) MergeKeyCopies(ctx context.Context) error {
+func (c *KeyStore) MergeKeyCopies(ctx context.Context) error {
 	f := c.keyFollower
 	if err := f.catchUpLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -133,23 +136,23 @@ func (c *Client) MergeKeyCopies(ctx context.Context) error {
 }
 
 // readChunks calls observe with the chunk of each of keys.
-func (c *Client) readChunks(ctx context.Context, keys []string, observe func(key string, entries KeyEntries)) error {
-	for batch := range slices.Chunk(keys, maxBatchSize) {
+func (c *KeyStore) readChunks(ctx context.Context, keys []string, observe func(key string, entries KeyEntries)) error {
+	for batch := range slices.Chunk(keys, store.MaxBatchSize) {
 		var reads []clientv3.Op
 		for _, key := range batch {
 			reads = append(reads, clientv3.OpGet(key))
 		}
-		stored, err := c.endpoints.commitOperations(ctx, reads...)
+		stored, err := c.etcd.CommitOperations(ctx, reads...)
 		if err != nil {
 			return err
 		}
 		for index, read := range stored.Responses {
-			entries, err := decodeRead[KeyEntries](read)
+			entries, err := store.DecodeRead[KeyEntries](read)
 			if err != nil {
 				return err
 			}
 			if entries == nil { // Only the end of a fence deletes a chunk.
-				return errGenerationChanged
+				return store.ErrGenerationChanged
 			}
 			observe(batch[index], entries)
 		}
@@ -177,9 +180,9 @@ func mergeKeyCopies(copies ...KeyEntries) (merged KeyEntries, ambiguousStreams [
 }
 
 // mergeKeysAndTakedowns stores the latest key and takedown of each stream among etcd, backup and the copies that nodes have
-// written back. It returns all takedowns and RestoreResult.AmbiguousStreams. It fails if generationKey loses
+// written back. It returns all takedowns and recovery.RestoreResult.AmbiguousStreams. It fails if store.GenerationKey loses
 // generationValue, and may be repeated.
-func (c *Client) mergeKeysAndTakedowns(ctx context.Context, backup Backup, generationValue string) (map[string]Takedown, []string, error) {
+func (c *KeyStore) mergeKeysAndTakedowns(ctx context.Context, backup Backup, generationValue string) (map[string]Takedown, []string, error) {
 	stored, revision, err := c.listKeyEntries(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -200,16 +203,16 @@ func (c *Client) mergeKeysAndTakedowns(ctx context.Context, backup Backup, gener
 		}
 		merged[stream] = migrateCurrentEntry(entry, entry.Takedown)
 	}
-	change := clientv3.OpPut(revocationKey, encodeValue(keyChange{TableDigest: computeTableDigest(merged)}))
-	writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(revocationKey, revision)}, []clientv3.Op{change}, nil))
-	return selectTakedowns(merged), ambiguousStreams, c.endpoints.commitInGeneration(ctx, generationValue, writes)
+	change := clientv3.OpPut(revocationKey, store.EncodeValue(keyChange{TableDigest: computeTableDigest(merged)}))
+	writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{store.CompareNotChangedAfter(revocationKey, revision)}, []clientv3.Op{change}, nil))
+	return selectTakedowns(merged), ambiguousStreams, c.etcd.CommitInGeneration(ctx, generationValue, writes)
 }
 
 // buildEntryWrite returns a write of entry that applies unless the order of stream has changed after revision.
 func buildEntryWrite(stream string, entry KeyEntry, revision int64) clientv3.Op {
 	writes := buildKeyWrites(stream, entry.Key)
 	if entry.Takedown.Epoch != 0 {
-		writes = append(writes, clientv3.OpPut(takedownPrefix+stream, encodeValue(entry.Takedown)))
+		writes = append(writes, clientv3.OpPut(takedownPrefix+stream, store.EncodeValue(entry.Takedown)))
 	}
-	return clientv3.OpTxn([]clientv3.Cmp{compareNotChangedAfter(orderPrefix+stream, revision)}, writes, nil)
+	return clientv3.OpTxn([]clientv3.Cmp{store.CompareNotChangedAfter(orderPrefix+stream, revision)}, writes, nil)
 }

@@ -11,11 +11,14 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
+
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 const (
 	// orderPrefix has the StreamKey.Order of each stream. It is never deleted from.
-	orderPrefix = keyRoot + "key-order/"
+	orderPrefix = store.KeyRoot + "key-order/"
 	// Unverified keys cause at most maxKeyReads reads in each keyReadInterval, which is 1,000 a second.
 	maxKeyReads     = 250
 	keyReadInterval = 250 * time.Millisecond
@@ -37,11 +40,25 @@ func (k StreamKey) matchesKey(key string) bool {
 	return subtle.ConstantTimeCompare(k.Digest, computeKeyDigest(key)) == 1
 }
 
+// KeyStore verifies stream keys, and follows the table of replaced keys and takedowns.
+type KeyStore struct {
+	subject
+	cache       *keyCache
+	keyReads    *semaphore.Weighted // See readUnverifiedKey.
+	keyFollower *keyFollower
+}
+
+func newKeyStore(shared subject, records []KeyTableRecord) *KeyStore {
+	keys := &KeyStore{subject: shared, cache: &keyCache{entries: make(map[string]cachedKey)}, keyReads: semaphore.NewWeighted(maxKeyReads)}
+	keys.keyFollower = newKeyFollower(keys, records)
+	return keys
+}
+
 // VerifyKey returns nil if key is the key of stream, and ErrInvalidKey if it is not. Any other
 // error means that this node cannot tell. A key that was verified within keyIdleTimeout is
 // verified again without etcd.
-func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
-	cached, isWatched := c.keys.getEntry(stream)
+func (c *KeyStore) VerifyKey(ctx context.Context, stream, key string) error {
+	cached, isWatched := c.cache.getEntry(stream)
 	if key == "" || (cached.revoked.matchesKey(key) && !cached.matchesKey(key)) {
 		return ErrInvalidKey
 	}
@@ -51,14 +68,14 @@ func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 			return fmt.Errorf("verify key of stream %q: %w", stream, err)
 		}
 	} else if !isWatched {
-		readContext, cancel := context.WithTimeout(ctx, minHedgeDelay)
+		readContext, cancel := context.WithTimeout(ctx, store.MinHedgeDelay)
 		_ = c.LoadKey(readContext, stream) // Without etcd, the cached key stays valid.
 		cancel()
 	}
-	if current, _ := c.keys.getEntry(stream); !current.matchesKey(key) {
+	if current, _ := c.cache.getEntry(stream); !current.matchesKey(key) {
 		return ErrInvalidKey
 	}
-	c.keys.markInUse(stream)
+	c.cache.markInUse(stream)
 	return nil
 }
 
@@ -66,26 +83,26 @@ func (c *Client) VerifyKey(ctx context.Context, stream, key string) error {
 //
 // An owner saves only if this holds for the revision of its record. It has then seen every change before that record, and each
 // later one is sent to it before it returns; see Revocation.
-func (c *Client) IsKeyCurrent(stream, key string, revision int64) bool {
-	entry, _ := c.keys.getEntry(stream)
+func (c *KeyStore) IsKeyCurrent(stream, key string, revision int64) bool {
+	entry, _ := c.cache.getEntry(stream)
 	return entry.revision >= revision && entry.matchesKey(key)
 }
 
 // HoldKey keeps the key of stream in the cache, and reports whether it is that of revision or later. It does not block.
-func (c *Client) HoldKey(stream string, revision int64) bool {
-	c.keys.markInUse(stream)
-	entry, _ := c.keys.getEntry(stream)
+func (c *KeyStore) HoldKey(stream string, revision int64) bool {
+	c.cache.markInUse(stream)
+	entry, _ := c.cache.getEntry(stream)
 	return entry.revision >= max(revision, 1)
 }
 
 // readUnverifiedKey caches the result of a read that starts after the call. Anybody can cause these reads, so they
 // have a limit. Callers wait for it in the order of their arrival, and those of one stream share a read.
-func (c *Client) readUnverifiedKey(ctx context.Context, stream string) error {
+func (c *KeyStore) readUnverifiedKey(ctx context.Context, stream string) error {
 	arrivedAt := time.Now()
 	if err := c.keyReads.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("more than %d unverified keys in %v: %w", maxKeyReads, keyReadInterval, err)
 	}
-	if entry, _ := c.keys.getEntry(stream); entry.readAt.After(arrivedAt) {
+	if entry, _ := c.cache.getEntry(stream); entry.readAt.After(arrivedAt) {
 		c.keyReads.Release(1)
 		return nil
 	}
@@ -94,13 +111,13 @@ func (c *Client) readUnverifiedKey(ctx context.Context, stream string) error {
 }
 
 // LoadKey caches the current key of stream.
-func (c *Client) LoadKey(ctx context.Context, stream string) error {
+func (c *KeyStore) LoadKey(ctx context.Context, stream string) error {
 	startedAt := time.Now()
-	result, err := c.reads.commitOperations(ctx, digestPrefix+stream, buildKeyReads(stream)...)
+	result, err := c.etcd.Reads.CommitOperations(ctx, digestPrefix+stream, buildKeyReads(stream)...)
 	if err != nil {
 		return err
 	}
-	return c.cacheKeyReads(stream, result.responses, result.revision, startedAt)
+	return c.cacheKeyReads(stream, result.Responses, result.Revision, startedAt)
 }
 
 func buildKeyReads(stream string) []clientv3.Op {
@@ -108,17 +125,17 @@ func buildKeyReads(stream string) []clientv3.Op {
 }
 
 // cacheKeyReads caches the responses to buildKeyReads, which are the last of responses.
-func (c *Client) cacheKeyReads(stream string, responses []*etcdserverpb.ResponseOp, revision int64, startedAt time.Time) error {
+func (c *KeyStore) cacheKeyReads(stream string, responses []*etcdserverpb.ResponseOp, revision int64, startedAt time.Time) error {
 	key, err := decodeStreamKey(responses[len(responses)-2], responses[len(responses)-1])
 	if err == nil {
-		c.keys.storeKey(stream, key, revision, startedAt)
+		c.cache.storeKey(stream, key, revision, startedAt)
 	}
 	return err
 }
 
 func decodeStreamKey(digestRead, orderRead *etcdserverpb.ResponseOp) (key StreamKey, err error) {
-	digest, digestErr := decodeRead[[]byte](digestRead)
-	order, orderErr := decodeRead[keyOrder](orderRead)
+	digest, digestErr := store.DecodeRead[[]byte](digestRead)
+	order, orderErr := store.DecodeRead[keyOrder](orderRead)
 	return StreamKey{Digest: digest, Order: uint64(order)}, errors.Join(digestErr, orderErr)
 }
 
@@ -137,10 +154,10 @@ func (o *keyOrder) UnmarshalText(text []byte) error {
 func buildKeyWrites(stream string, key StreamKey) []clientv3.Op {
 	writes := []clientv3.Op{clientv3.OpDelete(digestPrefix + stream)}
 	if key.Digest != nil {
-		writes[0] = clientv3.OpPut(digestPrefix+stream, encodeValue(key.Digest))
+		writes[0] = clientv3.OpPut(digestPrefix+stream, store.EncodeValue(key.Digest))
 	}
 	if key.Order != 0 {
-		writes = append(writes, clientv3.OpPut(orderPrefix+stream, encodeValue(keyOrder(key.Order))))
+		writes = append(writes, clientv3.OpPut(orderPrefix+stream, store.EncodeValue(keyOrder(key.Order))))
 	}
 	return writes
 }
@@ -148,4 +165,18 @@ func buildKeyWrites(stream string, key StreamKey) []clientv3.Op {
 func computeKeyDigest(key string) []byte {
 	digest := sha256.Sum256([]byte(key))
 	return digest[:]
+}
+
+// clearNeedsKey fails if record succeeds a takedown and the stream has no new key. An upload that was
+// authorized before the takedown could otherwise start a broadcast after it.
+func (c *KeyStore) clearNeedsKey(ctx context.Context, record *StreamRecord) error {
+	if !record.NeedsKey {
+		return nil
+	}
+	err := c.LoadKey(ctx, record.Stream)
+	if key, _ := c.cache.getEntry(record.Stream); err == nil && key.Digest == nil {
+		return fmt.Errorf("stream %q was taken down: %w", record.Stream, ErrInvalidKey)
+	}
+	record.NeedsKey = false
+	return err
 }

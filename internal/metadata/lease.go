@@ -6,18 +6,16 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/notify"
 )
 
 const (
-	failureLogInterval = 30 * time.Second
-	revokeTimeout      = time.Second
-	// maxContactGap covers LeaseRenewalInterval and an election.
+	// maxContactGap covers store.LeaseRenewalInterval and an election.
 	maxContactGap = 5 * time.Second
 )
 
@@ -26,29 +24,29 @@ var ErrDuplicateID = errors.New("each node needs an id of its own")
 
 // RevokeLeaseOnExit makes Run revoke the lease when its context ends, so that other nodes see the exit at
 // once. Call it at most once.
-func (c *Client) RevokeLeaseOnExit() { close(c.resigned) }
+func (c *Membership) RevokeLeaseOnExit() { close(c.resigned) }
 
-func (c *Client) isRegistered() bool { return notify.IsClosed(c.registered) }
+func (c *Membership) isRegistered() bool { return notify.IsClosed(c.registered) }
 
 // holdLease keeps this process registered. Its only error is ErrDuplicateID.
-func (c *Client) holdLease(ctx context.Context) error {
+func (c *Membership) holdLease(ctx context.Context) error {
 	var lease clientv3.LeaseID
 	var publishedRevision int64
 	isPublished := false
-	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	failureLog := rate.Sometimes{Interval: store.FailureLogInterval}
 	for {
 		sentAt := time.Now()
-		renewed, err := c.renewLease(ctx, lease)
+		renewed, err := c.etcd.RenewLease(ctx, lease)
 		if err == nil && (renewed != lease || !isPublished) {
 			lease = renewed
 			err = c.publishMember(ctx, lease, &publishedRevision)
 			isPublished = err == nil
 		}
-		delay := retryDelay
+		delay := store.RetryDelay
 		switch {
 		case err == nil:
 			c.recordContact(sentAt)
-			delay = LeaseRenewalInterval
+			delay = store.LeaseRenewalInterval
 		case errors.Is(err, ErrDuplicateID):
 			return err
 		case ctx.Err() == nil:
@@ -57,7 +55,7 @@ func (c *Client) holdLease(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			if notify.IsClosed(c.resigned) {
-				c.revokeLease(context.WithoutCancel(ctx), lease)
+				c.etcd.RevokeLease(context.WithoutCancel(ctx), lease)
 			}
 			return nil
 		case <-c.selfChanged:
@@ -68,72 +66,46 @@ func (c *Client) holdLease(ctx context.Context) error {
 }
 
 // recordContact notes a confirmed renewal that was sent at sentAt.
-func (c *Client) recordContact(sentAt time.Time) {
+func (c *Membership) recordContact(sentAt time.Time) {
 	if c.isContactLate() {
 		c.lateContactAt.Store(new(time.Now()))
 	}
 	c.lastContact.Store(&sentAt)
 }
 
-func (c *Client) isContactLate() bool {
+func (c *Membership) isContactLate() bool {
 	lastContact := c.GetLastContact()
 	return !lastContact.IsZero() && time.Since(lastContact) > maxContactGap
 }
 
 // isExpiryReliable reports whether this node's own renewals have been on time for a whole lease.
 // Otherwise etcd may be overloaded, and the leases of running nodes may have expired.
-func (c *Client) isExpiryReliable() bool {
-	return !c.isContactLate() && time.Since(*c.lateContactAt.Load()) > leaseTTLSeconds*time.Second
-}
-
-// renewLease returns lease, or a new lease if it is absent or has expired. It always tries the
-// nearest member first, so requests return there after that member recovers.
-func (c *Client) renewLease(ctx context.Context, lease clientv3.LeaseID) (clientv3.LeaseID, error) {
-	return callEtcdFrom(ctx, c.endpoints, 0, func(ctx context.Context, client *clientv3.Client) (clientv3.LeaseID, error) {
-		if lease != clientv3.NoLease {
-			if _, err := client.KeepAliveOnce(ctx, lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-				return lease, err
-			}
-		}
-		granted, err := client.Grant(ctx, leaseTTLSeconds)
-		if err != nil {
-			return clientv3.NoLease, err
-		}
-		return granted.ID, nil
-	})
-}
-
-func (c *Client) revokeLease(ctx context.Context, lease clientv3.LeaseID) {
-	ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
-	defer cancel()
-	// After an error the lease expires by itself.
-	_, _ = callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseRevokeResponse, error) {
-		return client.Revoke(ctx, lease)
-	})
+func (c *Membership) isExpiryReliable() bool {
+	return !c.isContactLate() && time.Since(*c.lateContactAt.Load()) > store.LeaseTTLSeconds*time.Second
 }
 
 // publishMember registers this process and updates publishedRevision. It replaces a predecessor that
 // no longer answers, without waiting for its lease to expire, unless mayPredecessorRun. It never replaces a successor.
-func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
+func (c *Membership) publishMember(ctx context.Context, lease clientv3.LeaseID, publishedRevision *int64) error {
 	if err := c.registration.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.registration.Release(1)
 	self := c.self.Load()
-	memberKey, leaseKey := memberPrefix+string(self.ID), leasePrefix+string(self.ID)
+	memberKey, leaseKey := store.MemberPrefix+string(self.ID), store.LeasePrefix+string(self.ID)
 	current, err := c.readRegistration(ctx, self.ID)
 	if err != nil {
 		return err
 	}
-	leaseRevision, previousPatterns := getModRevision(current[leaseKey]), ""
-	if getModRevision(current[memberKey]) != 0 { // A process that cannot reach etcd has no lease, but runs.
-		holder, err := decodeRead[cluster.Member](current[memberKey])
+	leaseRevision, previousPatterns := store.GetModRevision(current[leaseKey]), ""
+	if store.GetModRevision(current[memberKey]) != 0 { // A process that cannot reach etcd has no lease, but runs.
+		holder, err := store.DecodeRead[cluster.Member](current[memberKey])
 		if err != nil {
 			return err
 		}
 		previousPatterns = holder.Privacy.Patterns
 		// A rollback brings a predecessor back, and makes revisions incomparable.
-		isSuccessor := *publishedRevision != 0 && leaseRevision > *publishedRevision && c.history.getHistory().loss == nil
+		isSuccessor := *publishedRevision != 0 && leaseRevision > *publishedRevision && c.etcd.GetHistory().Loss == nil
 		if holder.BootID != self.BootID && (isSuccessor || (c.isRunning != nil && c.isRunning(ctx, holder))) {
 			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
 		}
@@ -143,41 +115,37 @@ func (c *Client) publishMember(ctx context.Context, lease clientv3.LeaseID, publ
 		}
 	}
 	writes := []clientv3.Op{
-		clientv3.OpPut(memberKey, encodeValue(self)),
-		clientv3.OpPut(leaseKey, encodeValue(self.BootID), clientv3.WithLease(lease)),
+		clientv3.OpPut(memberKey, store.EncodeValue(self)),
+		clientv3.OpPut(leaseKey, store.EncodeValue(self.BootID), clientv3.WithLease(lease)),
 	}
 	if self.Privacy.Patterns != previousPatterns {
 		writes = append(writes, clientv3.OpPut(privacyVersionKey, ""))
 	}
-	result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
+	result, err := c.etcd.CommitMembership(ctx, store.WriteAccess, clientv3.OpTxn(current.CompareUnchanged(), writes, nil))
 	if err != nil {
 		return err
 	}
-	if !result.responses[0].GetResponseTxn().Succeeded {
+	if !result.Responses[0].GetResponseTxn().Succeeded {
 		return fmt.Errorf("registration of id %q changed after revision %d", self.ID, leaseRevision)
 	}
-	*publishedRevision = result.revision
+	*publishedRevision = result.Revision
 	return nil
 }
 
 // mayPredecessorRun reports whether this server has neither the data-dir nor the address of predecessor, and cannot tell that it has
 // stopped. The proof that a pair has stopped tolerates duplicates in only one failure domain.
-func (c *Client) mayPredecessorRun(ctx context.Context, predecessor cluster.Member) bool {
+func (c *Membership) mayPredecessorRun(ctx context.Context, predecessor cluster.Member) bool {
 	return predecessor.Role == cluster.RoleServer && c.hasStartedEmpty && predecessor.PeerAddress != c.self.Load().PeerAddress &&
 		c.hasStopped != nil && !c.hasStopped(ctx, predecessor)
 }
 
 // readRegistration reads the keys on which a change of the registration of each of ids depends. A restore may delete it.
-func (c *Client) readRegistration(ctx context.Context, ids ...cluster.NodeID) (readSet, error) {
-	keys := []string{generationKey, collectionKey}
+func (c *Membership) readRegistration(ctx context.Context, ids ...cluster.NodeID) (store.ReadSet, error) {
+	keys := []string{store.GenerationKey, collectionKey}
 	for _, id := range ids {
-		keys = append(keys, listRegistrationKeys(id)...)
+		keys = append(keys, store.ListRegistrationKeys(id)...)
 	}
-	return readKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
-		return c.commitMembership(ctx, readAccess, reads...)
+	return store.ReadKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (store.TransactionResult, error) {
+		return c.etcd.CommitMembership(ctx, store.ReadAccess, reads...)
 	}, keys...)
-}
-
-func listRegistrationKeys(id cluster.NodeID) []string {
-	return []string{memberPrefix + string(id), leasePrefix + string(id), removalPrefix + string(id)}
 }

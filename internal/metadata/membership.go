@@ -2,25 +2,24 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	leaseTTLSeconds = 10
-	// LeaseRenewalInterval is the period at which GetLastContact advances while etcd is reachable.
-	LeaseRenewalInterval = 2 * time.Second
 	// rosterDelayPerMember spaces roster rebuilds, so a fleet that starts at once spends a
 	// bounded share of each node's CPU on them: 0.6 s between rebuilds at 1,200 members.
 	rosterDelayPerMember = 500 * time.Microsecond
@@ -29,29 +28,66 @@ const (
 	largeFleetMemberCount = 100
 )
 
-// ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
-var ErrMemberLive = errors.New("node holds its etcd lease")
+// Membership registers this node under a lease, and follows the registrations of all nodes.
+type Membership struct {
+	subject
+	isRunning  func(context.Context, cluster.Member) bool
+	hasStopped func(context.Context, cluster.Member) bool
+	dialMember func(context.Context, cluster.Member, string) (net.Conn, error)
+	// hasStartedEmpty is true if Options.Position is zero.
+	hasStartedEmpty bool
+
+	self        atomic.Pointer[cluster.Member]
+	selfChanged chan struct{} // Makes the node register again.
+	// registration serializes the writes of this node's record. Each must have loaded self after the previous one has updated it.
+	registration *semaphore.Weighted
+	lastContact  atomic.Pointer[time.Time]
+	suspensions  *suspension.Detector
+	// lateContactAt is the end of the latest gap of more than maxContactGap between two contacts.
+	lateContactAt atomic.Pointer[time.Time]
+	resigned      chan struct{} // Closed by RevokeLeaseOnExit.
+
+	members      *memberTable
+	isSubscribed atomic.Bool // True while a relay updates members.
+	roster       atomic.Pointer[cluster.Roster]
+	registered   chan struct{} // Closed once the roster has this process.
+	retained     *historyKeeper
+}
+
+func newMembership(shared subject, options Options, retained *historyKeeper) *Membership {
+	membership := &Membership{
+		subject: shared, isRunning: options.IsRunning, hasStopped: options.HasStopped, dialMember: options.DialMember,
+		hasStartedEmpty: options.Position == Position{},
+		selfChanged:     make(chan struct{}, 1), registration: semaphore.NewWeighted(1), suspensions: suspension.NewDetector(nil), resigned: make(chan struct{}),
+		members: &memberTable{logger: options.Logger, changed: make(chan struct{})}, registered: make(chan struct{}), retained: retained,
+	}
+	membership.self.Store(&options.Self)
+	membership.lastContact.Store(new(time.Time))
+	membership.lateContactAt.Store(new(time.Time))
+	membership.roster.Store(cluster.NewRoster(nil))
+	return membership
+}
 
 // GetRoster returns the last known membership. It stays unchanged while etcd is unreachable, and
 // ignores expired leases while this node's own renewals are late.
-func (c *Client) GetRoster() *cluster.Roster { return c.roster.Load() }
+func (c *Membership) GetRoster() *cluster.Roster { return c.roster.Load() }
 
 // GetLastContact returns when this node sent the last lease renewal that etcd's leader confirmed.
-func (c *Client) GetLastContact() time.Time {
+func (c *Membership) GetLastContact() time.Time {
 	return c.suspensions.GetHistory().BackdateTime(*c.lastContact.Load())
 }
 
 // SetDraining publishes, in the background, that this node hands its work to other nodes.
-func (c *Client) SetDraining() {
+func (c *Membership) SetDraining() {
 	c.updateSelf(func(self *cluster.Member) { self.Draining = true })
 }
 
 // SetCertificateUnusable publishes cluster.Member.CertificateUnusable in the background.
-func (c *Client) SetCertificateUnusable(isUnusable bool) {
+func (c *Membership) SetCertificateUnusable(isUnusable bool) {
 	c.updateSelf(func(self *cluster.Member) { self.CertificateUnusable = isUnusable })
 }
 
-func (c *Client) updateSelf(update func(self *cluster.Member)) {
+func (c *Membership) updateSelf(update func(self *cluster.Member)) {
 	for isStored := false; !isStored; {
 		previous := c.self.Load()
 		updated := *previous
@@ -61,52 +97,9 @@ func (c *Client) updateSelf(update func(self *cluster.Member)) {
 	notify.SendSignal(c.selfChanged)
 }
 
-// RemoveMember deletes the registration of a node that has left the cluster permanently. In a fence that replaces the
-// report of a server. It returns ErrMemberLive while the node holds its lease or answers. It obeys the api.Command of ctx.
-func (c *Client) RemoveMember(ctx context.Context, id cluster.NodeID) error {
-	if err := c.deleteRegistration(ctx, id); err != nil && !errors.Is(err, ErrNotFormerServer) {
-		return fmt.Errorf("remove member %q: %w", id, err)
-	}
-	return nil
-}
-
-func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) error {
-	memberKey := memberPrefix + string(id)
-	for {
-		current, err := c.readRegistration(ctx, id)
-		if err != nil {
-			return err
-		}
-		if getModRevision(current[memberKey]) == 0 { // The roster of a running node keeps the members that etcd has lost.
-			return c.RemoveFormerServers(ctx, id)
-		}
-		if getModRevision(current[leasePrefix+string(id)]) != 0 {
-			return ErrMemberLive
-		}
-		member, err := decodeRead[cluster.Member](current[memberKey])
-		if err != nil {
-			return err
-		}
-		if err := api.GetCommand(ctx).CheckVersion(FormatMemberVersion(member)); err != nil {
-			return err
-		}
-		if c.IsHistoryLost() && member.Role == cluster.RoleServer {
-			return c.RemoveFormerServers(ctx, id)
-		}
-		if err := c.checkProcessStopped(ctx, id, member.PeerAddress); err != nil {
-			return err
-		}
-		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(removalPrefix+string(id), "")}
-		result, err := c.commitMembership(ctx, writeAccess, clientv3.OpTxn(current.compareUnchanged(), writes, nil))
-		if err != nil || result.responses[0].GetResponseTxn().Succeeded {
-			return err
-		}
-	}
-}
-
 // checkProcessStopped returns ErrMemberLive if any process of node id answers at one of addresses.
 // One that cannot reach etcd has no lease, and after a restart no registration of its BootID.
-func (c *Client) checkProcessStopped(ctx context.Context, id cluster.NodeID, addresses ...string) error {
+func (c *Membership) checkProcessStopped(ctx context.Context, id cluster.NodeID, addresses ...string) error {
 	if c.isRunning == nil {
 		return nil
 	}
@@ -128,11 +121,11 @@ func FormatMemberVersion(member cluster.Member) string {
 }
 
 // followMembers rebuilds the roster after each batch of membership changes.
-func (c *Client) followMembers(ctx context.Context) {
+func (c *Membership) followMembers(ctx context.Context) {
 	_, changed := c.members.listMembers()
 	var watchLoop sync.WaitGroup
 	defer watchLoop.Wait()
-	watchLoop.Go(func() { c.followPrefix(ctx, nodePrefix, memberFollower{c, c.members}, nil) })
+	watchLoop.Go(func() { c.etcd.FollowPrefix(ctx, store.NodePrefix, memberFollower{c, c.members}, nil) })
 	markRegistered := sync.OnceFunc(func() { close(c.registered) })
 	self := c.self.Load()
 	var recheck <-chan time.Time // Not nil while the roster ignores an expiry.
@@ -147,7 +140,7 @@ func (c *Client) followMembers(ctx context.Context) {
 		revision := c.members.getRevision()
 		members, changed = c.members.listMembers()
 		if recheck = nil; !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
-			recheck = time.After(LeaseRenewalInterval)
+			recheck = time.After(store.LeaseRenewalInterval)
 		}
 		roster := cluster.NewRoster(members)
 		c.roster.Store(roster)
@@ -172,15 +165,25 @@ func keepMembersLive(members []cluster.Member, previous *cluster.Roster) (isChan
 	return isChanged
 }
 
-// memberFollower is the fleetObserver of nodePrefix.
+// memberFollower is the fleetObserver of store.NodePrefix.
 type memberFollower struct {
-	*Client
+	*Membership
 	*memberTable
 }
 
-func (f memberFollower) getWatchPause() time.Duration {
+func (f memberFollower) GetWatchPause() time.Duration {
 	if memberCount := f.countMembers(); memberCount >= largeFleetMemberCount {
 		return time.Duration(memberCount) * rosterDelayPerMember
 	}
 	return 0
+}
+
+// WaitForRegistration returns once GetRoster includes this process.
+func (c *Membership) WaitForRegistration(ctx context.Context) error {
+	select {
+	case <-c.registered:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("register in etcd: %w", ctx.Err())
+	}
 }

@@ -11,9 +11,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// memberTable is a node's copy of nodePrefix. It is safe for concurrent use.
+// memberTable is a node's copy of store.NodePrefix. It is safe for concurrent use.
 type memberTable struct {
 	logger *slog.Logger
 	// rosterRevision is the revision up to which the Client's roster has the changes.
@@ -30,7 +31,7 @@ type memberTable struct {
 	changed                    chan struct{} // Closed and replaced on each change.
 }
 
-func (t *memberTable) resetKeys(entries []*mvccpb.KeyValue, revision int64) {
+func (t *memberTable) ResetKeys(entries []*mvccpb.KeyValue, revision int64) {
 	events := make([]*clientv3.Event, len(entries))
 	for index, entry := range entries {
 		events[index] = &clientv3.Event{Type: clientv3.EventTypePut, Kv: entry}
@@ -38,7 +39,7 @@ func (t *memberTable) resetKeys(entries []*mvccpb.KeyValue, revision int64) {
 	t.applyChanges(events, revision, true)
 }
 
-func (t *memberTable) applyEvents(events []*clientv3.Event) {
+func (t *memberTable) ApplyEvents(events []*clientv3.Event) {
 	t.applyChanges(events, events[len(events)-1].Kv.ModRevision, false)
 }
 
@@ -59,16 +60,16 @@ func (t *memberTable) applyChanges(events []*clientv3.Event, revision int64, isS
 func (t *memberTable) applyEvent(event *clientv3.Event) {
 	key, isPresent := string(event.Kv.Key), event.Type == clientv3.EventTypePut
 	t.events[key] = event
-	if id, isLease := strings.CutPrefix(key, leasePrefix); isLease {
+	if id, isLease := strings.CutPrefix(key, store.LeasePrefix); isLease {
 		t.leased[id] = isPresent
 		return
 	}
-	id := strings.TrimPrefix(key, memberPrefix)
+	id := strings.TrimPrefix(key, store.MemberPrefix)
 	if !isPresent {
 		delete(t.members, id)
 		return
 	}
-	member, err := decodeValue[cluster.Member](event.Kv.Key, event.Kv.Value)
+	member, err := store.DecodeValue[cluster.Member](event.Kv.Key, event.Kv.Value)
 	if err != nil {
 		t.logger.Error("member record ignored", "error", err)
 		return
@@ -114,7 +115,7 @@ func (t *memberTable) countMembers() int {
 	return len(t.members)
 }
 
-func (t *memberTable) countKeys() (keyCount int) {
+func (t *memberTable) CountKeys() (keyCount int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, event := range t.events {

@@ -1,52 +1,5 @@
 package metadata
 
-import (
-	"context"
-	"fmt"
-	"strings"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"bitlark.example/bitlark/internal/cluster"
-)
-
-// fenceUnfinishedRestore fences an etcd on which a restore of 074a7c2 or 61c0118 still awaits servers. Those releases
-// started the generation first and accepted the write-back later, so such an etcd may lack records and key changes. The
-// awaited servers become former servers of the fence, and the operator repeats the restore.
-func (c *Client) fenceUnfinishedRestore(ctx context.Context) error {
-	stored, err := c.commitUnverified(ctx, clientv3.OpGet(generationKey))
-	if err != nil {
-		return err
-	}
-	current, _ := decodeRead[fence](stored.responses[0]) // An interrupted restore has left an invalid value, and no floor.
-	if current.NumberFloor == 0 {
-		return nil
-	}
-	var writes []clientv3.Op
-	for _, name := range []string{"awaited", "awaited-address"} { // Their keys end with ID and with ID/ADDRESS.
-		prefix := fmt.Sprintf("%s%s/%d/", keyRoot, name, current.NumberFloor)
-		entries, _, err := c.listPrefix(ctx, prefix)
-		if err != nil || (name == "awaited" && len(entries) == 0) {
-			return err
-		}
-		for _, entry := range entries {
-			if id, address, _ := strings.Cut(string(entry.Key[len(prefix):]), "/"); id != string(UnknownServers) && (address != "" || name == "awaited") {
-				writes = append(writes, clientv3.OpPut(getFormerServerKey(cluster.NodeID(id), address), ""))
-			}
-		}
-	}
-	if err := c.endpoints.commitInGeneration(ctx, getValue(stored.responses[0]), writes); err != nil {
-		return err
-	}
-	_, err = c.replaceGeneration(ctx, compareSameGeneration(stored.responses[0]),
-		encodeValue(newFence(current.NumberFloor, "a restore of an earlier release was still awaiting servers")),
-		append(buildFenceWrites(), clientv3.OpDelete(keyRoot+"awaited", clientv3.WithPrefix()))...)
-	if err != nil {
-		return err
-	}
-	return c.fenceUnfinishedRestore(ctx) // Another fence may have preceded this one.
-}
-
 // migratedOrder is the StreamKey.Order of a key that 074a7c2 or 1924d69 has stored without one, and that a later release
 // has found current. It outranks the keys in the backups of those releases.
 const migratedOrder = 1

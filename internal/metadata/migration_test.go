@@ -13,6 +13,8 @@ import (
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -27,7 +29,7 @@ func TestCurrentKeyWithoutAnOrderOutranksTheBackupOfItsRelease(t *testing.T) {
 	t.Parallel()
 	k := &keyLoss{T: t, etcd: metadatatest.StartEtcd(t, 1), volume: t.TempDir()}
 	k.options = k.etcd.NewOptions(t, newMember("a"))
-	k.backup = metadata.Backup{Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": computeDigest("revoked")}}
+	k.backup = metadata.Backup{Version: store.FormatVersion, KeyDigests: map[string][]byte{"s": computeDigest("revoked")}}
 	storeKeyWithoutOrder(t, openMaintenance(t, k.etcd).GetEtcdClient(), "s", "current")
 	k.startServer()
 	requireSuccess(t, k.server.SyncKeyTable(t.Context()))
@@ -76,7 +78,7 @@ func TestRestoreRevivesNeitherOfTwoKeysWithoutAnOrder(t *testing.T) {
 				k.backup.KeyOrders = nil
 			}
 			for range 2 { // An interrupted restore is repeated. One of an unfenced etcd waits for the lease of the stopped server.
-				var result metadata.RestoreResult
+				var result recovery.RestoreResult
 				maintenance := openMaintenance(t, k.etcd)
 				testwait.WaitUntil(t, time.Minute, func() (err error) {
 					result, err = maintenance.RestoreBackup(t.Context(), time.Now(), k.backup)

@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -46,7 +47,7 @@ func TestRestoreWaitsForTheFenceOfRunningNodes(t *testing.T) {
 	})
 	maintenance := openMaintenance(t, etcd)
 	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return observedKV{next, fenceEtcd} })
-	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion})
+	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion})
 	requireSuccess(t, err)
 	waitForWitness()
 	waitForRunningNode()
@@ -70,7 +71,7 @@ func TestRestoreOfASmallerEtcdKeepsTheKeysInUse(t *testing.T) {
 		return nil
 	})
 	maintenance := openMaintenance(t, etcd)
-	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: []cluster.NodeID{"a"}}))
+	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion, Servers: []cluster.NodeID{"a"}}))
 	requireSuccess(t, running.ReportRecords(t.Context()))
 	waitForRestore()
 	requireSuccess(t, etcd.StartClient(t, newMember("b")).VerifyKey(t.Context(), "s", key))

@@ -8,26 +8,25 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
-
-const raidPrefix = keyRoot + "raids/" // Each is bound to a lease of its own.
 
 // StoreRaid replaces the raid of stream. etcd deletes it after lifetime. The error is an *api.Problem if
 // a takedown has ended the stream's last broadcast.
-func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error {
+func (c *CommandStore) StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error {
 	err := c.commitCommand(ctx, stream, commandStoreRaid, func(StreamKey) (streamChange, error) {
-		record, err := c.GetStream(ctx, stream)
+		record, err := c.streams.GetStream(ctx, stream)
 		if err != nil {
 			return streamChange{}, err
 		}
 		if record.NeedsKey {
 			return streamChange{}, api.NewOfflineProblem(stream)
 		}
-		lease, err := c.endpoints.grantLease(ctx, lifetime+time.Second)
+		lease, err := c.etcd.GrantLease(ctx, lifetime+time.Second)
 		if err != nil {
 			return streamChange{}, err
 		}
-		return streamChange{writes: []clientv3.Op{clientv3.OpPut(raidPrefix+stream, encodeValue(raid), clientv3.WithLease(lease.ID))}}, nil
+		return streamChange{writes: []clientv3.Op{clientv3.OpPut(store.RaidPrefix+stream, store.EncodeValue(raid), clientv3.WithLease(lease.ID))}}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("store raid of stream %q: %w", stream, err)
@@ -36,9 +35,9 @@ func (c *Client) StoreRaid(ctx context.Context, stream string, raid api.Raid, li
 }
 
 // DeleteRaid deletes the raid of stream, if it has one.
-func (c *Client) DeleteRaid(ctx context.Context, stream string) error {
+func (c *CommandStore) DeleteRaid(ctx context.Context, stream string) error {
 	err := c.commitCommand(ctx, stream, commandDeleteRaid, func(StreamKey) (streamChange, error) {
-		return streamChange{writes: []clientv3.Op{clientv3.OpDelete(raidPrefix + stream)}}, nil
+		return streamChange{writes: []clientv3.Op{clientv3.OpDelete(store.RaidPrefix + stream)}}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("delete raid of stream %q: %w", stream, err)
@@ -47,6 +46,6 @@ func (c *Client) DeleteRaid(ctx context.Context, stream string) error {
 }
 
 // WatchRaids calls observe with all raids, by source stream, after each change until ctx ends.
-func (c *Client) WatchRaids(ctx context.Context, observe func(map[string]api.Raid)) {
-	followValues(ctx, c, raidPrefix, observe)
+func (c *CommandStore) WatchRaids(ctx context.Context, observe func(map[string]api.Raid)) {
+	store.FollowValues(ctx, c.etcd, store.RaidPrefix, observe)
 }

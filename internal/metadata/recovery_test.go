@@ -16,6 +16,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -53,7 +55,7 @@ func startAfterRestore(t *testing.T, etcd *metadatatest.Etcd) *metadata.Client {
 func requestRestore(t *testing.T, servers ...cluster.NodeID) *metadatatest.Etcd {
 	t.Helper()
 	etcd := metadatatest.StartEmptyEtcd(t, 1)
-	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: servers}))
+	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion, Servers: servers}))
 	return etcd
 }
 
@@ -71,7 +73,7 @@ func TestNoTimeoutEndsARestoreWithoutTheReportOfAServer(t *testing.T) {
 	etcd, digest := metadatatest.StartEmptyEtcd(t, 1), sha256.Sum256([]byte("revoked"))
 	maintenance := openMaintenance(t, etcd)
 	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now().Add(-24*time.Hour), metadata.Backup{
-		Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, Servers: []cluster.NodeID{"first", "late"},
+		Version: store.FormatVersion, KeyDigests: map[string][]byte{"s": digest[:]}, Servers: []cluster.NodeID{"first", "late"},
 	}))
 	first := reportServer(t, etcd, "first", metadata.RetainedHistory{})
 	leases, err := maintenance.GetEtcdClient().Leases(t.Context())
@@ -112,7 +114,7 @@ func TestServerMayServeInAFenceOnceEveryFormerServerHasReported(t *testing.T) {
 	options.Position.Generation.ID = "lost"
 	startInFence(t, options)
 	empty := reportServer(t, etcd, "empty", metadata.RetainedHistory{})
-	checkMissingServers(t, etcd, metadata.UnknownServers)
+	checkMissingServers(t, etcd, recovery.UnknownServers)
 	reportServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "b"}})
 	if checkMissingServers(t, etcd, "b"); empty.CheckFormerServersReported() == nil {
 		t.Error(`CheckFormerServersReported = nil without a report of server "b"`)
@@ -120,7 +122,7 @@ func TestServerMayServeInAFenceOnceEveryFormerServerHasReported(t *testing.T) {
 	requireSuccess(t, empty.RemoveFormerServers(t.Context(), "b"))
 	testwait.WaitUntil(t, time.Minute, empty.CheckFormerServersReported)
 
-	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: []cluster.NodeID{"b"}}))
+	requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion, Servers: []cluster.NodeID{"b"}}))
 	checkMissingServers(t, etcd, "a", "empty") // The removal counts for the restore, and the reports do not.
 }
 
@@ -141,7 +143,7 @@ func TestColdStartDiscardsTheReportsAndRemovalsOfARestore(t *testing.T) {
 func TestNodeRepeatsAnInterruptedMerge(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEmptyEtcd(t, 1)
-	backup := metadata.Backup{Version: metadata.FormatVersion, KeyDigests: make(map[string][]byte)}
+	backup := metadata.Backup{Version: store.FormatVersion, KeyDigests: make(map[string][]byte)}
 	for index := range 30_000 { // The backup exceeds etcd's limit for a request.
 		backup.KeyDigests[fmt.Sprint("stream-", index)] = make([]byte, 32)
 	}
@@ -156,7 +158,7 @@ func TestNodeRepeatsAnInterruptedMerge(t *testing.T) {
 		}}
 	})
 	_, restoreErr := interrupted.RestoreBackup(ctx, time.Now(), backup)
-	if status, err := observer.ReadRecoveryStatus(t.Context()); err != nil || status.Phase != metadata.PhaseMerging {
+	if status, err := observer.ReadRecoveryStatus(t.Context()); err != nil || status.Phase != recovery.PhaseMerging {
 		t.Fatalf("phase after %v = %v (%v), expected PhaseMerging", restoreErr, status.Phase, err)
 	}
 	runUntilRestored(t, newClient(t, etcd.NewOptions(t, cluster.Member{ID: "directory"})))()
@@ -178,8 +180,8 @@ func TestRestoreOfAnEarlierReleaseThatAwaitsServersBecomesAFence(t *testing.T) {
 	if first := startInFence(t, etcd.NewOptions(t, cluster.Member{ID: "directory"})); !first.IsHistoryLost() {
 		t.Fatal("etcd is not fenced")
 	}
-	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion}))
-	checkMissingServers(t, etcd, "late", metadata.UnknownServers)
+	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion}))
+	checkMissingServers(t, etcd, "late", recovery.UnknownServers)
 	reportServer(t, etcd, "late", metadata.RetainedHistory{Servers: []cluster.NodeID{"late"}}, liveRecord)
 	if actual := getRecord(t, startAfterRestore(t, etcd), "s"); actual.BroadcastID != liveRecord.BroadcastID {
 		t.Errorf(`record = %+v, expected that of server "late"`, actual)

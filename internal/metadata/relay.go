@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -21,16 +22,16 @@ import (
 // relay, watches the membership in etcd, so etcd's work is linear in the nodes (journal/etcd-access.md).
 //
 // A subscriber sends its revision. The relay sends results of memberTable.listChanges, at least one in
-// each LeaseRenewalInterval, for as long as its own watch is reliable.
+// each store.LeaseRenewalInterval, for as long as its own watch is reliable.
 const RelayProtocol = "membership"
 
 const maxRelayMessageBytes = 256 << 20
 
 var errNoRelay = errors.New("the fleet is small, or this node is the relay")
 
-// followRelay updates the members from the relay of this node's region, and returns the revision that they
+// FollowRelay updates the members from the relay of this node's region, and returns the revision that they
 // then have. It returns when this node must watch etcd itself. It replaces a relay that fails.
-func (c *Client) followRelay(ctx context.Context, revision int64) int64 {
+func (c *Membership) FollowRelay(ctx context.Context, revision int64) int64 {
 	const maxRelayCount = 2 // The stored relay and its replacement.
 	var failedRevision int64
 	for range maxRelayCount {
@@ -49,33 +50,33 @@ func (c *Client) followRelay(ctx context.Context, revision int64) int64 {
 
 // electRelay returns the relay and the revision of its key. This node becomes the relay if the key is
 // absent or has failedRevision.
-func (c *Client) electRelay(ctx context.Context, failedRevision int64) (relay cluster.Member, keyRevision int64, err error) {
+func (c *Membership) electRelay(ctx context.Context, failedRevision int64) (relay cluster.Member, keyRevision int64, err error) {
 	self := c.self.Load()
 	key := relayPrefix + self.Region
-	result, err := c.commitAtPosition(ctx, readAccess, clientv3.OpGet(key), clientv3.OpGet(memberPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	result, err := c.etcd.CommitAtPosition(ctx, store.ReadAccess, clientv3.OpGet(key), clientv3.OpGet(store.MemberPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
 	if err != nil {
 		return relay, 0, err
 	}
-	if result.responses[1].GetResponseRange().Count < largeFleetMemberCount {
+	if result.Responses[1].GetResponseRange().Count < largeFleetMemberCount {
 		return relay, 0, errNoRelay
 	}
-	read := result.responses[0]
-	if getModRevision(read) == failedRevision {
+	read := result.Responses[0]
+	if store.GetModRevision(read) == failedRevision {
 		address := cluster.Member{ID: self.ID, PeerAddress: self.PeerAddress}
-		claim := newConditionalWrite(key, failedRevision, clientv3.OpPut(key, encodeValue(address)))
-		if result, err = c.commitAtPosition(ctx, writeAccess, claim, clientv3.OpGet(key)); err != nil {
+		claim := store.NewConditionalWrite(key, failedRevision, clientv3.OpPut(key, store.EncodeValue(address)))
+		if result, err = c.etcd.CommitAtPosition(ctx, store.WriteAccess, claim, clientv3.OpGet(key)); err != nil {
 			return relay, 0, err
 		}
-		read = result.responses[1]
+		read = result.Responses[1]
 	}
-	if relay, err = decodeRead[cluster.Member](read); relay.ID == self.ID {
+	if relay, err = store.DecodeRead[cluster.Member](read); relay.ID == self.ID {
 		err = errNoRelay
 	}
-	return relay, getModRevision(read), err
+	return relay, store.GetModRevision(read), err
 }
 
 // receiveChanges applies the messages of relay and advances revision. It never returns nil.
-func (c *Client) receiveChanges(ctx context.Context, relay cluster.Member, revision *int64) error {
+func (c *Membership) receiveChanges(ctx context.Context, relay cluster.Member, revision *int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connection, err := c.dialMember(ctx, relay, RelayProtocol)
@@ -88,7 +89,7 @@ func (c *Client) receiveChanges(ctx context.Context, relay cluster.Member, revis
 		return err
 	}
 	defer c.isSubscribed.Store(false)
-	for reader := bufio.NewReader(connection); c.GetFenceID() == ""; extendDeadline(connection) {
+	for reader := bufio.NewReader(connection); c.etcd.GetFenceID() == ""; extendDeadline(connection) {
 		changes := new(etcdserverpb.WatchResponse)
 		if err := (protodelim.UnmarshalOptions{MaxSize: maxRelayMessageBytes}).UnmarshalFrom(reader, changes); err != nil {
 			return err
@@ -103,7 +104,7 @@ func (c *Client) receiveChanges(ctx context.Context, relay cluster.Member, revis
 }
 
 // ServeRelay serves the connections of RelayProtocol until ctx ends. It must run beside Run.
-func (c *Client) ServeRelay(ctx context.Context, listener net.Listener) error {
+func (c *Membership) ServeRelay(ctx context.Context, listener net.Listener) error {
 	var subscriptions sync.WaitGroup
 	defer subscriptions.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -116,7 +117,7 @@ func (c *Client) ServeRelay(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (c *Client) sendChanges(ctx context.Context, connection net.Conn) {
+func (c *Membership) sendChanges(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { connection.Close() })
@@ -124,7 +125,7 @@ func (c *Client) sendChanges(ctx context.Context, connection net.Conn) {
 	var revision int64
 	err := binary.Read(connection, binary.BigEndian, &revision)
 	// A subscriber relays nothing, so subscriptions form no cycle.
-	for err == nil && !c.isSubscribed.Load() && !c.isContactLate() && c.history.getHistory().loss == nil {
+	for err == nil && !c.isSubscribed.Load() && !c.isContactLate() && c.etcd.GetHistory().Loss == nil {
 		changes, changed := c.members.listChanges(revision)
 		if changes.Header.Revision != 0 {
 			extendDeadline(connection)
@@ -133,7 +134,7 @@ func (c *Client) sendChanges(ctx context.Context, connection net.Conn) {
 			}
 		}
 		revision = max(revision, changes.Header.Revision)
-		err = timing.WaitForChange(ctx, changed, LeaseRenewalInterval)
+		err = timing.WaitForChange(ctx, changed, store.LeaseRenewalInterval)
 	}
 }
 

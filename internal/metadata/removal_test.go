@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
@@ -41,7 +42,7 @@ func TestRunningServerThatARestoreAwaitsIsNotRemoved(t *testing.T) {
 			t.Parallel()
 			lost, restored := metadatatest.StartEtcd(t, 1), metadatatest.StartEmptyEtcd(t, 1)
 			lost.StartClient(t, holder)
-			retained, backup := lost.StartClient(t, newMember("a")).GetRetainedHistory(), metadata.Backup{Version: metadata.FormatVersion}
+			retained, backup := lost.StartClient(t, newMember("a")).GetRetainedHistory(), metadata.Backup{Version: store.FormatVersion}
 			var err error
 			if isInBackup {
 				retained = metadata.RetainedHistory{}
@@ -80,7 +81,7 @@ func TestRunningServerThatHasChangedItsAddressIsNotRemoved(t *testing.T) {
 			t.Parallel()
 			holder, restored := cluster.NodeID("holder"), metadatatest.StartEmptyEtcd(t, 1)
 			servers := []cluster.NodeID{"a", holder}
-			backup := metadata.Backup{Version: metadata.FormatVersion, Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.backupAddress}}
+			backup := metadata.Backup{Version: store.FormatVersion, Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.backupAddress}}
 			requireSuccess(t, openMaintenance(t, restored).RequestRestore(t.Context(), time.Now(), backup))
 			reportServer(t, restored, "a", metadata.RetainedHistory{Servers: servers, ServerAddresses: map[cluster.NodeID]string{holder: test.retainedAddress}})
 			options := restored.NewOptions(t, cluster.Member{ID: "directory"})

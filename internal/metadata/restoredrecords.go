@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // StreamHistory is the part of a stream's record that stays true.
@@ -38,7 +40,7 @@ func (h StreamHistory) getObsoleteEpoch() uint64 {
 }
 
 // listHistories returns, for each stream, the later of recorded and the history of its record.
-func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHistory) (map[string]StreamHistory, error) {
+func (c *StreamStore) listHistories(ctx context.Context, recorded map[string]StreamHistory) (map[string]StreamHistory, error) {
 	histories := make(map[string]StreamHistory)
 	mergeHistory := func(stream string, history StreamHistory) {
 		if history.ClosedEpoch >= histories[stream].ClosedEpoch {
@@ -49,7 +51,7 @@ func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHi
 		mergeHistory(stream, history)
 	}
 	for _, prefix := range []string{activePrefix, retiredPrefix} {
-		records, _, err := listValues[StreamRecord](ctx, c, prefix)
+		records, _, err := store.ListValues[StreamRecord](ctx, c.etcd, prefix)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +65,7 @@ func (c *Client) listHistories(ctx context.Context, recorded map[string]StreamHi
 // buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
 // its newest republished record, unless etcd, backup or takedowns show that its epoch is obsolete. Any other
 // gets a retired record without a window.
-func (c *Client) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
+func (c *StreamStore) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
 	histories, err := c.listHistories(ctx, backup.Histories)
 	if err != nil {
 		return nil, err
@@ -75,7 +77,7 @@ func (c *Client) buildRecordWrites(ctx context.Context, numberFloor uint64, back
 		}
 		histories[stream] = history
 	}
-	entries, _, err := c.listPrefix(ctx, republishedPrefix)
+	entries, _, err := c.etcd.ListPrefix(ctx, store.RepublishedPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list republished stream records: %w", err)
 	}
@@ -104,7 +106,7 @@ func (c *Client) buildRecordWrites(ctx context.Context, numberFloor uint64, back
 	}
 	for stream, record := range records {
 		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
-			clientv3.OpPut(getStreamKey(stream, record.Retired), encodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
+			clientv3.OpPut(getStreamKey(stream, record.Retired), store.EncodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
 		}, nil))
 	}
 	return writes, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
@@ -22,7 +23,7 @@ func restoreWith(t *testing.T, h *replayHarness, position metadata.Position, bac
 	witness, stop := h.startNode("a", position)
 	requireSuccess(t, witness.RepublishRecords(t.Context(), records))
 	stop()
-	backup.Version = metadata.FormatVersion
+	backup.Version = store.FormatVersion
 	_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
 	requireSuccess(t, err)
 	client, _ := h.startNode("a", position)

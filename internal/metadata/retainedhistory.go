@@ -15,11 +15,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 const (
 	// endedPrefix has an empty value for each EndedBroadcast that a server has written back. It is never deleted from.
-	endedPrefix = keyRoot + "ended-before-restore/"
+	endedPrefix = store.KeyRoot + "ended-before-restore/"
 	// retainedEndCount bounds the writes of each server after a restore.
 	retainedEndCount = 1024
 	// knownServerLifetime covers the time from the first roster of an etcd that has lost data to its fence.
@@ -90,12 +91,12 @@ func (k *historyKeeper) observeRecord(record StreamRecord) {
 }
 
 // sampleRoster retains the servers of an intact etcd.
-func (c *Client) sampleRoster() {
+func (c *Membership) sampleRoster() {
 	k := c.retained
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	roster := c.GetRoster()
-	if !c.isRegistered() || c.IsHistoryLost() || (roster == k.sampledRoster && len(k.serverExpiries) == len(k.sampledServers)) {
+	if !c.isRegistered() || c.etcd.IsHistoryLost() || (roster == k.sampledRoster && len(k.serverExpiries) == len(k.sampledServers)) {
 		return
 	}
 	k.keepServers(k.sampledServers, knownServerLifetime) // The lifetime of one that has left starts now.
@@ -110,7 +111,7 @@ func (c *Client) sampleRoster() {
 }
 
 // GetRetainedHistory returns the value of Options.RetainedHistory for the next process. The caller must not modify it.
-func (c *Client) GetRetainedHistory() RetainedHistory {
+func (c *Membership) GetRetainedHistory() RetainedHistory {
 	c.sampleRoster()
 	k := c.retained
 	k.mu.Lock()
@@ -123,10 +124,10 @@ func (c *Client) GetRetainedHistory() RetainedHistory {
 	return history
 }
 
-// writeEndsBack has few transactions in flight, because all servers call it at once.
-func (c *Client) writeEndsBack(ctx context.Context, current round) error {
-	for ends := range slices.Chunk(c.GetRetainedHistory().Ends, maxBatchesInFlight*maxBatchSize) {
-		if err := c.commitInFence(ctx, current, buildEndWrites(ends)...); err != nil {
+// WriteEndsBack has few transactions in flight, because all servers call it at once.
+func (c recoveryNode) WriteEndsBack(ctx context.Context, open store.Fence) error {
+	for ends := range slices.Chunk(c.GetRetainedHistory().Ends, store.MaxBatchesInFlight*store.MaxBatchSize) {
+		if err := c.etcd.CommitInGeneration(ctx, store.EncodeValue(open), buildEndWrites(ends)); err != nil {
 			return fmt.Errorf("write the ended broadcasts back: %w", err)
 		}
 	}
@@ -136,7 +137,7 @@ func (c *Client) writeEndsBack(ctx context.Context, current round) error {
 // buildEndWrites requires distinct ends.
 func buildEndWrites(ends []EndedBroadcast) (writes []clientv3.Op) {
 	for _, end := range ends {
-		writes = append(writes, newConditionalWrite(end.getKey(), 0, clientv3.OpPut(end.getKey(), "")))
+		writes = append(writes, store.NewConditionalWrite(end.getKey(), 0, clientv3.OpPut(end.getKey(), "")))
 	}
 	return writes
 }

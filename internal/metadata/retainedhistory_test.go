@@ -11,6 +11,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -55,7 +57,7 @@ func TestRestoreWithoutAListOfServersWaitsForOneThatHasIt(t *testing.T) {
 	etcd := requestRestore(t)
 	empty := reportServer(t, etcd, "empty", metadata.RetainedHistory{})
 	requireSuccess(t, empty.ReportRecords(t.Context())) // It has seen a roster by now.
-	checkMissingServers(t, etcd, metadata.UnknownServers)
+	checkMissingServers(t, etcd, recovery.UnknownServers)
 	returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a"}})
 }
 
@@ -114,7 +116,7 @@ func TestRestoreWaitsForAServerThatHasReturnedAfterItsRemoval(t *testing.T) {
 			client, stop := h.startNode("a", metadata.Position{})
 			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))
 			stop()
-			requireSuccess(t, h.maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: metadata.FormatVersion, Servers: test.inBackup}))
+			requireSuccess(t, h.maintenance.RequestRestore(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion, Servers: test.inBackup}))
 			client = reportServer(t, h.etcd, "a", metadata.RetainedHistory{Servers: test.retained})
 			checkMissingServers(t, h.etcd, "holder")
 			requireSuccess(t, client.RemoveMember(t.Context(), "holder"))

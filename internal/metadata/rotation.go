@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 )
 
 // RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
-func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
+func (c *CommandStore) RotateKey(ctx context.Context, stream string) (string, error) {
 	key := rand.Text()
 	err := c.commitCommand(ctx, stream, commandRotateKey, func(current StreamKey) (streamChange, error) {
 		return streamChange{key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current)}, revokesKey: current.Digest != nil}, nil
@@ -34,25 +35,25 @@ func (c *Client) RotateKey(ctx context.Context, stream string) (string, error) {
 	return key, nil
 }
 
-func (c *Client) getNextOrder(current StreamKey) uint64 {
-	return current.computeNextOrder(c.getLostHistoryFloor())
+func (c *CommandStore) getNextOrder(current StreamKey) uint64 {
+	return current.computeNextOrder(c.etcd.GetLostHistoryFloor())
 }
 
-func (c *Client) newReplacementQueue() *batching.Queue[streamWrite, int64] {
-	return batching.NewQueue(batching.Limits{Delay: batchDelay, MaxBatchSize: maxReplacementCount, MaxInFlightCount: 1, GetPause: func() time.Duration {
-		directoryCount := len(c.GetRoster().ListMembers(cluster.RoleDirectory, cluster.AllRegions))
-		return time.Duration(directoryCount*c.members.countMembers()) * time.Second / revocationMessagesPerSecond
+func (c *CommandStore) newReplacementQueue() *batching.Queue[streamWrite, int64] {
+	return batching.NewQueue(batching.Limits{Delay: store.BatchDelay, MaxBatchSize: maxReplacementCount, MaxInFlightCount: 1, GetPause: func() time.Duration {
+		directoryCount := len(c.membership.GetRoster().ListMembers(cluster.RoleDirectory, cluster.AllRegions))
+		return time.Duration(directoryCount*c.membership.members.countMembers()) * time.Second / revocationMessagesPerSecond
 	}}, c.commitReplacements)
 }
 
 // submitRevocation is commitStreamWrite for a write that changes the key table.
-func (c *Client) submitRevocation(ctx context.Context, write streamWrite) (int64, error) {
+func (c *CommandStore) submitRevocation(ctx context.Context, write streamWrite) (int64, error) {
 	keys := []string{write.stream}
 	return c.replacements.SubmitRequest(ctx, batching.Request[streamWrite]{Input: write, Size: 1, ComparedKeys: keys, WrittenKeys: keys})
 }
 
 // commitReplacements applies all of writes with one revocation, or none, because nodes take the revocation's keys for the current ones.
-func (c *Client) commitReplacements(ctx context.Context, writes []streamWrite) (revisions []int64, err error) {
+func (c *CommandStore) commitReplacements(ctx context.Context, writes []streamWrite) (revisions []int64, err error) {
 	entries := make(KeyEntries)
 	var conditions []clientv3.Cmp
 	var operations []clientv3.Op
@@ -60,7 +61,7 @@ func (c *Client) commitReplacements(ctx context.Context, writes []streamWrite) (
 		entries[write.stream] = write.getKeyEntry()
 		conditions, operations = append(conditions, write.conditions...), append(operations, clientv3.OpTxn(nil, write.writes, nil))
 	}
-	operations = append(operations, clientv3.OpPut(revocationKey, encodeValue(keyChange{Entries: entries})))
-	result, err := c.commitVerified(ctx, writeAccess, clientv3.OpTxn(conditions, operations, nil))
+	operations = append(operations, clientv3.OpPut(revocationKey, store.EncodeValue(keyChange{Entries: entries})))
+	result, err := c.etcd.CommitVerified(ctx, store.WriteAccess, clientv3.OpTxn(conditions, operations, nil))
 	return slices.Repeat([]int64{getCommitRevision(result, err)}, len(writes)), err
 }

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // StreamObserver receives the live and in-window streams from one goroutine.
@@ -22,51 +23,59 @@ type StreamObserver interface {
 	RemoveStream(stream string)
 }
 
+// StreamStore reads, swaps and watches the stream records.
+type StreamStore struct {
+	subject
+	keys     *KeyStore
+	retained *historyKeeper
+	barrier  *store.WatchBarrier
+}
+
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's NumberFloor.
-func (c *Client) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
+func (c *StreamStore) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
 	record, _, err := c.readStream(ctx, stream, c.newStreamReader(stream))
 	return record, err
 }
 
-func (c *Client) newStreamReader(stream string) commitFunc {
-	return func(ctx context.Context, reads ...clientv3.Op) (transactionResult, error) {
-		return c.reads.commitOperations(ctx, activePrefix+stream, reads...)
+func (c *StreamStore) newStreamReader(stream string) store.CommitFunc {
+	return func(ctx context.Context, reads ...clientv3.Op) (store.TransactionResult, error) {
+		return c.etcd.Reads.CommitOperations(ctx, activePrefix+stream, reads...)
 	}
 }
 
 // readStream is GetStream in a transaction of commit. It also returns the responses to otherReads, which share that transaction.
-func (c *Client) readStream(ctx context.Context, stream string, commit commitFunc, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
-	floor, isFull := c.GetPosition().Generation.NumberFloor, c.startAlarmCheck(ctx)
+func (c *StreamStore) readStream(ctx context.Context, stream string, commit store.CommitFunc, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
+	floor, isFull := c.etcd.GetPosition().Generation.NumberFloor, c.etcd.StartAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if floor > 0 {
 		reads = append(reads, clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
 	}
-	cached, _ := c.keys.getEntry(stream)
+	cached, _ := c.keys.cache.getEntry(stream)
 	if cached.Digest != nil { // A revoked key must not start a broadcast on this record.
 		reads = append(reads, buildKeyReads(stream)...)
 	}
 	result, err := commit(ctx, append(reads, otherReads...)...)
 	if err == nil && cached.Digest != nil {
-		err = c.cacheKeyReads(stream, result.responses[:len(reads)], result.revision, time.Time{})
+		err = c.keys.cacheKeyReads(stream, result.Responses[:len(reads)], result.Revision, time.Time{})
 	}
 	if err != nil {
 		return StreamRecord{}, nil, fmt.Errorf("read stream %q: %w", stream, err)
 	}
-	record, err := c.decodeStreamReads(stream, result.responses[:2])
+	record, err := c.decodeStreamReads(stream, result.Responses[:2])
 	if record.NeedsKey { // No swap has stored the end of a takedown.
 		c.retained.observeRecord(record)
 	}
 	if floor > 0 {
-		record.addEndedBroadcasts(result.responses[2])
+		record.addEndedBroadcasts(result.Responses[2])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
-	return record, result.responses[len(reads):], err
+	return record, result.Responses[len(reads):], err
 }
 
 // ListStreams returns every record that is not retired.
-func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
-	entries, _, err := c.listPrefix(ctx, activePrefix)
+func (c *StreamStore) ListStreams(ctx context.Context) ([]StreamRecord, error) {
+	entries, _, err := c.etcd.ListPrefix(ctx, activePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list streams: %w", err)
 	}
@@ -83,8 +92,8 @@ func (c *Client) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 // record that is then current. After an error the swap may have happened, or may still happen.
 // The error is ErrMemberLive if one of record.ExpiredHolders holds its lease, or one of record.RemovedHolders is registered.
 // An end of record.BroadcastID that a server has written back is a conflict, until record has it.
-func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
-	if err := c.clearNeedsKey(ctx, &record); err != nil {
+func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
+	if err := c.keys.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
 	conditions, err := c.compareStoppedHolders(ctx, record)
@@ -92,8 +101,8 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
 	presentKey, absentKey := getStreamKey(record.Stream, record.isStoredAsRetired), getStreamKey(record.Stream, !record.isStoredAsRetired)
-	record.Writer = c.getWriter()
-	encoded := encodeValue(record)
+	record.Writer = c.etcd.GetWriter()
+	encoded := store.EncodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
 	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision))
 	writes := []clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}
@@ -103,28 +112,28 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
 	if record.IsUnsealed {
-		conditions = append(conditions, compareColdStartFloor(record.ColdStartFloor))
+		conditions = append(conditions, store.CompareColdStartFloor(record.ColdStartFloor))
 	}
 	conflictReads := buildStreamReads(record.Stream)
 	// The caller's record may lack the end of its broadcast: only GetStream adds the ends from before a restore.
 	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
-	checksEnd := c.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
+	checksEnd := c.etcd.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
 	if checksEnd {
-		conditions, conflictReads = append(conditions, compareRevision(end.getKey(), 0)), append(conflictReads, clientv3.OpGet(end.getKey()))
+		conditions, conflictReads = append(conditions, store.CompareRevision(end.getKey(), 0)), append(conflictReads, clientv3.OpGet(end.getKey()))
 	}
 	keyReads := buildKeyReads(record.Stream) // With them, an owner needs no further read for IsKeyCurrent.
-	result, err := c.swaps.commitOperations(ctx, activePrefix+record.Stream,
+	result, err := c.etcd.Writes.CommitOperations(ctx, activePrefix+record.Stream,
 		clientv3.OpTxn(conditions, append(writes, keyReads...), append(conflictReads, keyReads...)))
 	if err == nil {
-		err = c.cacheKeyReads(record.Stream, result.responses[0].GetResponseTxn().Responses, result.revision, time.Time{})
+		err = c.keys.cacheKeyReads(record.Stream, result.Responses[0].GetResponseTxn().Responses, result.Revision, time.Time{})
 	}
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
-	response := result.responses[0].GetResponseTxn()
+	response := result.Responses[0].GetResponseTxn()
 	if response.Succeeded {
 		c.retained.observeRecord(record)
-		record.Revision, record.isStoredAsRetired, record.ExpiredHolders, record.RemovedHolders = result.revision, record.Retired, nil, nil
+		record.Revision, record.isStoredAsRetired, record.ExpiredHolders, record.RemovedHolders = result.Revision, record.Retired, nil, nil
 		record.IsReadOnly, record.IsUnsealed = false, false
 		return record, true, nil
 	}
@@ -133,14 +142,14 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
 		return c.SwapStream(ctx, record)
 	}
-	if err != nil || !result.isRepeated {
+	if err != nil || !result.IsRepeated {
 		if checksEnd {
 			current.addEndedBroadcasts(response.Responses[2])
 		}
 		return current, false, err
 	}
 	// The conflict may be with another attempt of this same call.
-	if encodeValue(current) == encoded {
+	if store.EncodeValue(current) == encoded {
 		c.retained.observeRecord(current)
 		return current, true, nil
 	}
@@ -148,10 +157,10 @@ func (c *Client) SwapStream(ctx context.Context, record StreamRecord) (current S
 }
 
 // WatchStreams feeds observer, and serves WaitForStreamWatch, until ctx ends.
-func (c *Client) WatchStreams(ctx context.Context, observer StreamObserver) error {
+func (c *StreamStore) WatchStreams(ctx context.Context, observer StreamObserver) error {
 	var barrierLoop sync.WaitGroup
-	barrierLoop.Go(func() { c.serveBarrier(ctx) })
-	c.followPrefix(ctx, activePrefix, &streamFollower{observer: observer, logger: c.logger}, c.barrier)
+	barrierLoop.Go(func() { c.etcd.ServeBarrier(ctx, c.barrier) })
+	c.etcd.FollowPrefix(ctx, activePrefix, &streamFollower{observer: observer, logger: c.logger}, c.barrier)
 	barrierLoop.Wait()
 	return nil
 }
@@ -167,16 +176,16 @@ func buildStreamReads(stream string) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpGet(activePrefix + stream), clientv3.OpGet(retiredPrefix + stream)}
 }
 
-func (c *Client) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (record StreamRecord, err error) {
-	known := c.history.getHistory()
-	record = newAbsentRecord(stream, known.position.Generation.NumberFloor)
+func (c *StreamStore) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (record StreamRecord, err error) {
+	known := c.etcd.GetHistory()
+	record = newAbsentRecord(stream, known.Position.Generation.NumberFloor)
 	for _, response := range responses {
 		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
 			record, err = decodeStream(entries[0])
 			break
 		}
 	}
-	record.ColdStartFloor = known.coldStartFloor
+	record.ColdStartFloor = known.ColdStartFloor
 	return record, err
 }
 
@@ -189,7 +198,7 @@ func newAbsentRecord(stream string, floor uint64) StreamRecord {
 }
 
 func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
-	record, err := decodeValue[StreamRecord](entry.Key, entry.Value)
+	record, err := store.DecodeValue[StreamRecord](entry.Key, entry.Value)
 	record.Revision, record.isStoredAsRetired = entry.ModRevision, strings.HasPrefix(string(entry.Key), retiredPrefix)
 	return record, err
 }
@@ -212,7 +221,7 @@ type streamFollower struct {
 	streams  map[string]struct{}
 }
 
-func (f *streamFollower) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
+func (f *streamFollower) ResetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	previous := f.streams
 	f.streams = make(map[string]struct{}, len(entries))
 	for _, entry := range entries {
@@ -225,7 +234,7 @@ func (f *streamFollower) resetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	}
 }
 
-func (f *streamFollower) applyEvents(events []*clientv3.Event) {
+func (f *streamFollower) ApplyEvents(events []*clientv3.Event) {
 	for _, event := range events {
 		if event.Type == clientv3.EventTypePut {
 			f.applyEntry(event.Kv)
@@ -238,7 +247,7 @@ func (f *streamFollower) applyEvents(events []*clientv3.Event) {
 }
 
 func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
-	record, err := decodeValue[locationFields](entry.Key, entry.Value)
+	record, err := store.DecodeValue[locationFields](entry.Key, entry.Value)
 	if err != nil {
 		f.logger.Error("stream record ignored", "error", err)
 		return
@@ -248,4 +257,11 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps,
 		Live: record.Live && !record.AwaitsSegment,
 	})
+}
+
+// WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
+// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
+// It fails at once if etcd has been silent for longer than ctx has left.
+func (c *StreamStore) WaitForStreamWatch(ctx context.Context) error {
+	return c.barrier.WaitForWatch(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -50,7 +51,7 @@ func TestRestoreOmitsTheKeyOfATakedown(t *testing.T) {
 	}
 	client.RevokeLeaseOnExit()
 	stopClient()
-	backup := metadata.Backup{Version: metadata.FormatVersion, KeyDigests: map[string][]byte{"removed": make([]byte, 32), "kept": make([]byte, 32)}}
+	backup := metadata.Backup{Version: store.FormatVersion, KeyDigests: map[string][]byte{"removed": make([]byte, 32), "kept": make([]byte, 32)}}
 	backup.Takedowns = map[string]metadata.Takedown{"kept": {Epoch: 2, LastNumber: 1000}} // It precedes the key.
 	if _, err := maintenance.RestoreBackup(t.Context(), time.Now(), backup); err != nil {
 		t.Fatal(err)

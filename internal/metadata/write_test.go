@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
@@ -55,7 +56,7 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			writeMembers(t, h, client)
 			(&collector{client, time.Now()}).collectAfterDays(t, 0, 30)
 			h.checkReplay("a garbage collection")
-			_ = metadata.RaiseColdStartFloor(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
+			_ = store.RaiseColdStartFloor(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
 			h.checkReplay("a cold start")
 			stop()
 			writeRestores(t, h, client.GetPosition())

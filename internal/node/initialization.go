@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
@@ -18,7 +18,7 @@ func HasJoinedCluster(dataDirectory string) bool {
 }
 
 // waitForInitialization returns once etcd has a generation or ctx ends. While etcd is empty, it answers
-// every public request with metadata.ErrUninitialized, which names the missing command.
+// every public request with recovery.ErrUninitialized, which names the missing command.
 func (m *member) waitForInitialization(ctx context.Context) error {
 	uninitialized, joined := m.metadata.GetInitializationChannels()
 	ctx, cancel := withCancelOnClose(ctx, joined)
@@ -35,8 +35,8 @@ func (m *member) waitForInitialization(ctx context.Context) error {
 	defer listener.Close()
 	refuseRequest := func(writer http.ResponseWriter, request *http.Request) {
 		api.SetPlaybackHeaders(writer.Header())
-		m.signer.RenewOnRefusal(writer.Header(), request.URL, metadata.ErrUninitialized) // A restarted cluster has viewers.
-		api.WriteError(writer, metadata.ErrUninitialized)
+		m.signer.RenewOnRefusal(writer.Header(), request.URL, recovery.ErrUninitialized) // A restarted cluster has viewers.
+		api.WriteError(writer, recovery.ErrUninitialized)
 	}
 	return httpserver.Serve(ctx, listener, http.HandlerFunc(refuseRequest), httpserver.Options{TLSConfig: m.publicTLS, Logger: m.Logger})
 }

@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
@@ -285,7 +286,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 		}
 	}
 	f.waitForRosters(clients, members)
-	time.Sleep(2 * metadata.FencingDelay)
+	time.Sleep(2 * store.FencingDelay)
 
 	ctx, cancel := context.WithTimeout(ctx, timeLimit)
 	defer cancel()

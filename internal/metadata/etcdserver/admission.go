@@ -8,7 +8,7 @@ import (
 	"net"
 	"net/http"
 
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -19,12 +19,12 @@ func (m *Member) admitPeer(ctx context.Context, peer peerMember, identity *tls.C
 	for ok := true; ok; ok = timing.SleepFor(ctx, pollInterval) {
 		// An empty member answers nothing else before its first quorum.
 		isRunning := isRaftListening(ctx, peer.peerURL, identity, dial)
-		state, err := metadata.ReadMemberState(ctx, m.newLocalKV())
+		state, err := recovery.ReadMemberState(ctx, m.newLocalKV())
 		if err != nil {
 			continue
 		}
 		switch err := checkRunningMember(ctx, state, peer.clientURL, identity, dial); {
-		case errors.Is(err, metadata.ErrDiverged):
+		case errors.Is(err, recovery.ErrDiverged):
 			recordResult(fmt.Errorf("%w: %s", ErrOtherHistoryRuns, err.Error())) // ErrDiverged would count toward this member's exit.
 			timing.SleepFor(ctx, comparisonInterval)
 		case isRunning || isCompatible(err):

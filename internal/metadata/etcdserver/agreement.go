@@ -11,8 +11,8 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 var errUnconfirmed = errors.New("no majority of the etcd members has confirmed this member's history; they must reach each other's client-url")
@@ -25,7 +25,7 @@ type agreement struct {
 	mu sync.Mutex // Guards the fields below.
 	// memberCount is 0 until the member knows its cluster.
 	memberCount int
-	// results has the latest result of metadata.CompareHistories with each other member.
+	// results has the latest result of recovery.CompareHistories with each other member.
 	results map[peerMember]error
 	// agreeingCount includes this member.
 	agreeingCount int
@@ -46,7 +46,7 @@ func (a *agreement) updateState(update func()) {
 	for _, result := range a.results {
 		if result == nil {
 			agreeingCount++
-		} else if errors.Is(result, metadata.ErrDiverged) {
+		} else if errors.Is(result, recovery.ErrDiverged) {
 			differingCount++
 		}
 	}
@@ -84,7 +84,7 @@ func (a *agreement) checkConfirmed() error {
 		return nil
 	}
 	for _, result := range a.results {
-		if errors.Is(result, metadata.ErrDiverged) || errors.Is(result, ErrOtherHistoryRuns) {
+		if errors.Is(result, recovery.ErrDiverged) || errors.Is(result, ErrOtherHistoryRuns) {
 			return result
 		}
 	}
@@ -118,7 +118,7 @@ func (m *Member) waitUntilServing(ctx context.Context) error {
 // isExempt is true for comparisons, and for the calls by which an operator replaces a member.
 func isExempt(ctx context.Context, method string) bool {
 	return strings.HasPrefix(method, "/"+etcdserverpb.Cluster_ServiceDesc.ServiceName+"/") ||
-		len(grpcmetadata.ValueFromIncomingContext(ctx, metadata.ComparisonHeader)) > 0
+		len(grpcmetadata.ValueFromIncomingContext(ctx, recovery.ComparisonHeader)) > 0
 }
 
 // holdRequest is a gRPC interceptor. It also holds the response, because a request can outlast the history in which it arrived.

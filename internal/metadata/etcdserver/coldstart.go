@@ -13,7 +13,7 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 // coldStart is the state of a member that has started with data and has found no running quorum. Nothing then shows that
@@ -36,7 +36,7 @@ func (m *Member) finishColdStart(ctx context.Context) error {
 	if !m.coldStart.isPending.Load() {
 		return nil
 	}
-	err := metadata.RaiseColdStartFloor(ctx, m.newLocalKV(), time.Now())
+	err := store.RaiseColdStartFloor(ctx, m.newLocalKV(), time.Now())
 	if m.coldStart.isPending.Store(err != nil); err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
 		return status.Error(codes.Unavailable, err.Error())
 	}

@@ -27,7 +27,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"bitlark.example/bitlark/internal/jsonfile"
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -145,7 +145,7 @@ func (m *Member) comparePeer(ctx context.Context, peer peerMember, identity *tls
 	remote := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), nil)
 	for ok := true; ok; ok = timing.SleepFor(ctx, pollInterval) {
 		comparisonContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
-		result := metadata.CompareHistories(comparisonContext, local, remote)
+		result := recovery.CompareHistories(comparisonContext, local, remote)
 		cancel()
 		if recordResult(result); result == nil {
 			intervalContext, cancel := context.WithTimeout(ctx, comparisonInterval)

@@ -7,13 +7,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 // admitCaller returns a gRPC error if this etcd is empty, and the other endpoints of the caller are a majority. Members
 // with an outdated initial-cluster can form such an etcd beside the real one, which their caller would then take for lost.
 func (m *Member) admitCaller(ctx context.Context) error {
-	endpointCount := metadata.GetEndpointCount(ctx)
+	endpointCount := store.GetEndpointCount(ctx)
 	err := m.checkEmptyMinority(ctx, endpointCount)
 	if err == nil {
 		return nil
@@ -27,7 +28,7 @@ func (m *Member) checkEmptyMinority(ctx context.Context, endpointCount int) erro
 	if 2*agreeingCount >= endpointCount {
 		return nil
 	}
-	state, err := metadata.ReadMemberState(ctx, m.newLocalKV())
+	state, err := recovery.ReadMemberState(ctx, m.newLocalKV())
 	if err != nil || !state.IsEmpty() {
 		return err
 	}

@@ -9,17 +9,17 @@ import (
 	"net/url"
 	"time"
 
-	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
-// statePreface asks a member that has never had a quorum for its metadata.MemberState, which follows as JSON over
+// statePreface asks a member that has never had a quorum for its recovery.MemberState, which follows as JSON over
 // the cluster's TLS. Neither TLS nor HTTP/2 starts with it.
 const statePreface = 0
 
 // serveStateUntilReady accepts from listener, on which etcd serves only after its first quorum. It closes the connections of
 // all other clients, which reconnect. That includes at most one after the quorum.
-func (m *Member) serveStateUntilReady(listener net.Listener, state metadata.MemberState, identity *tls.Config) {
+func (m *Member) serveStateUntilReady(listener net.Listener, state recovery.MemberState, identity *tls.Config) {
 	for !notify.IsClosed(m.Server.ReadyNotify()) {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -37,7 +37,7 @@ func (m *Member) serveStateUntilReady(listener net.Listener, state metadata.Memb
 }
 
 // readStartingMember is the client of serveStateUntilReady.
-func readStartingMember(ctx context.Context, clientURL string, identity *tls.Config, dial DialFunc) (state metadata.MemberState, err error) {
+func readStartingMember(ctx context.Context, clientURL string, identity *tls.Config, dial DialFunc) (state recovery.MemberState, err error) {
 	address, err := url.Parse(clientURL)
 	if err != nil {
 		return state, err

@@ -17,7 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/jsonfile"
-	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
 )
 
 const (
@@ -34,7 +34,7 @@ var errPeerStarting = errors.New("the member has no quorum yet, and may have the
 
 // volumeState describes a data-dir to its next process, which can read nothing from etcd before raft runs.
 type volumeState struct {
-	State metadata.MemberState `json:"state"`
+	State recovery.MemberState `json:"state"`
 	// PeerClientURLs has the client URL of each other member.
 	PeerClientURLs []string `json:"peer_client_urls"`
 }
@@ -43,7 +43,7 @@ type volumeState struct {
 func (m *Member) recordVolumeState() {
 	var saved volumeState
 	for {
-		state, err := metadata.ReadMemberState(context.Background(), m.newLocalKV())
+		state, err := recovery.ReadMemberState(context.Background(), m.newLocalKV())
 		current := volumeState{State: state}
 		for _, peer := range m.listPeers() {
 			current.PeerClientURLs = append(current.PeerClientURLs, peer.clientURL)
@@ -91,7 +91,7 @@ func (v volumeState) checkRunningMembers(identity *tls.Config, dial DialFunc) (c
 		if isCompatible(checked.err) {
 			compatibleURLs = append(compatibleURLs, checked.clientURL)
 		}
-		if errors.Is(checked.err, metadata.ErrDiverged) {
+		if errors.Is(checked.err, recovery.ErrDiverged) {
 			conflict = fmt.Errorf("%w: %w", ErrOtherHistoryRuns, checked.err)
 		} else if checked.err == nil {
 			agreeingCount++
@@ -110,7 +110,7 @@ func isCompatible(result error) bool {
 }
 
 // checkRunningMember returns nil only if the member at clientURL has a quorum and state.
-func checkRunningMember(ctx context.Context, state metadata.MemberState, clientURL string, identity *tls.Config, dial DialFunc) error {
+func checkRunningMember(ctx context.Context, state recovery.MemberState, clientURL string, identity *tls.Config, dial DialFunc) error {
 	startContext, cancel := context.WithTimeout(ctx, volumeCheckTimeout)
 	defer cancel()
 	if other, err := readStartingMember(startContext, clientURL, identity, dial); err == nil {
@@ -128,7 +128,7 @@ func checkRunningMember(ctx context.Context, state metadata.MemberState, clientU
 	if err = state.CheckContinued(ctx, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(connection), nil)); err == nil {
 		return nil
 	}
-	if errors.Is(err, metadata.ErrDiverged) {
+	if errors.Is(err, recovery.ErrDiverged) {
 		// An outdated initial-cluster gives the cluster's original ID, but such a member sends its log to none that has joined since.
 		list, listErr := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
 		if listErr == nil && !slices.ContainsFunc(list.Members, func(member *etcdserverpb.Member) bool { return member.ID == state.MemberID }) {

@@ -1,4 +1,4 @@
-package metadata
+package recovery
 
 import (
 	"context"
@@ -9,24 +9,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// The recovery from a loss of etcd's data is one state machine, whose whole state is in etcd:
-//
-//	PhaseNormal -> PhaseFenced -> PhaseCollecting -> PhaseMerging -> PhaseNormal (next generation)
-//
-// A node or the restore command fences etcd (generation.go), the command requests the restore (restore.go), and the
-// command or any node merges (restoremerge.go). A further request returns from PhaseMerging to PhaseCollecting.
-//
-// The invariant: PhaseMerging starts only if every former server has reported in the current round or has been
-// removed (formerservers.go). No timeout replaces a report, so an etcd in PhaseNormal is complete.
-
-// RecoveryPhase is a state of the recovery.
-type RecoveryPhase int
+// Phase is a state of the recovery.
+type Phase int
 
 const (
 	// PhaseNormal has no fence.
-	PhaseNormal RecoveryPhase = iota
+	PhaseNormal Phase = iota
 	// PhaseFenced has a fence and no restore request. Reports only allow playback on servers that have started in the fence.
 	PhaseFenced
 	// PhaseCollecting has a restore request, and lasts until no former server is missing.
@@ -36,9 +27,9 @@ const (
 )
 
 const (
-	// recoveryPrefix is deleted by the transaction that starts the next generation.
-	recoveryPrefix    = keyRoot + "recovery/"
-	restoreRequestKey = recoveryPrefix + "request"
+	// KeyPrefix is deleted by the transaction that starts the next generation.
+	KeyPrefix         = store.KeyRoot + "recovery/"
+	restoreRequestKey = KeyPrefix + "request"
 	// maxNamedServerCount limits the IDs in a warning or a 503, and so the size of each node's periodic read.
 	maxNamedServerCount = 10
 )
@@ -46,42 +37,33 @@ const (
 // restoreRequest is the value of restoreRequestKey.
 type restoreRequest struct {
 	// Generation is the next one. Its ID also identifies the request and its stored backup.
-	Generation
+	store.Generation
 }
 
 // round is one collection of reports. A restore request or a cold start of etcd begins another: a fence returns
 // with its volume, so a server may have used a different volume since its last report.
 type round struct {
-	fence   fence
+	fence   store.Fence
 	request restoreRequest // Zero in PhaseFenced.
-	// coldStartFloor is the value of coldStartKey, or 0.
+	// coldStartFloor is the value of store.ColdStartKey, or 0.
 	coldStartFloor uint64
-	// keys has the reads of generationKey, restoreRequestKey and coldStartKey.
-	keys readSet
+	// keys has the reads of store.GenerationKey, restoreRequestKey and store.ColdStartKey.
+	keys store.ReadSet
 }
 
-func (c *Client) readRound(ctx context.Context) (current round, err error) {
-	current.keys, err = readKeys(ctx, c.commitUnverified, generationKey, restoreRequestKey, coldStartKey)
+func (m *machine) readRound(ctx context.Context) (current round, err error) {
+	current.keys, err = store.ReadKeys(ctx, m.etcd.CommitUnverified, store.GenerationKey, restoreRequestKey, store.ColdStartKey)
 	if err != nil {
 		return round{}, err
 	}
 	var fenceErr, requestErr error
-	current.fence, fenceErr = decodeRead[fence](current.keys[generationKey])
-	current.request, requestErr = decodeRead[restoreRequest](current.keys[restoreRequestKey])
-	current.coldStartFloor, err = decodeRead[uint64](current.keys[coldStartKey])
+	current.fence, fenceErr = store.DecodeRead[store.Fence](current.keys[store.GenerationKey])
+	current.request, requestErr = store.DecodeRead[restoreRequest](current.keys[restoreRequestKey])
+	current.coldStartFloor, err = store.DecodeRead[uint64](current.keys[store.ColdStartKey])
 	return current, errors.Join(fenceErr, requestErr, err)
 }
 
-// commitUnverified is a commitFunc that ignores this node's position.
-func (c *Client) commitUnverified(ctx context.Context, operations ...clientv3.Op) (transactionResult, error) {
-	response, err := c.endpoints.commitOperations(ctx, operations...)
-	if err != nil {
-		return transactionResult{}, err
-	}
-	return transactionResult{responses: response.Responses, revision: response.Header.Revision}, nil
-}
-
-func (r round) getPhase() RecoveryPhase {
+func (r round) getPhase() Phase {
 	switch {
 	case r.fence.Loss == "":
 		return PhaseNormal
@@ -93,75 +75,71 @@ func (r round) getPhase() RecoveryPhase {
 	return PhaseFenced
 }
 
-// getID returns "" in PhaseNormal.
-func (r round) getID() string {
+// GetRoundID returns "" in PhaseNormal.
+func (r round) GetRoundID() string {
 	if r.getPhase() == PhaseNormal {
 		return ""
 	}
 	return fmt.Sprintf("%s-%s-%d", r.fence.ID, r.request.ID, r.coldStartFloor)
 }
 
-// getOpenFence returns the value of generationKey on which every write-back depends. PhaseMerging has another.
-func (r round) getOpenFence() fence {
-	open := r.fence
-	open.MergeID = ""
-	return open
-}
+// getOpenFence returns the value of store.GenerationKey on which every write-back depends. PhaseMerging has another.
+func (r round) getOpenFence() store.Fence { return r.fence.ClearMergeID() }
 
 // compareUnchanged returns conditions that hold until the round or its phase changes. They include the values, because
 // another history of etcd can have the same revisions.
 func (r round) compareUnchanged() []clientv3.Cmp {
-	conditions := r.keys.compareUnchanged()
+	conditions := r.keys.CompareUnchanged()
 	for key, read := range r.keys {
-		if getModRevision(read) != 0 {
-			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", getValue(read)))
+		if store.GetModRevision(read) != 0 {
+			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", store.GetValue(read)))
 		}
 	}
 	return conditions
 }
 
-// RecoveryStatus is the state of the recovery at one instant.
-type RecoveryStatus struct {
-	Phase RecoveryPhase
+// Status is the state of the recovery at one instant.
+type Status struct {
+	Phase Phase
 	// MissingCount former servers have neither reported nor been removed. UnknownServers counts as one.
 	MissingCount int
 	// MissingServers are ascending, except that UnknownServers is the last. A node knows only the first few.
 	MissingServers []cluster.NodeID
 
-	round round
+	round
 }
 
-// readRecoveryStatus names up to maxServerCount missing servers, or all of them if that is 0.
-func (c *Client) readRecoveryStatus(ctx context.Context, maxServerCount int64) (RecoveryStatus, error) {
-	current, err := c.readRound(ctx)
-	status := RecoveryStatus{Phase: current.getPhase(), round: current}
+// ReadStatus names up to maxServerCount missing servers, or all of them if that is 0.
+func (m *machine) ReadStatus(ctx context.Context, maxServerCount int64) (Status, error) {
+	current, err := m.readRound(ctx)
+	status := Status{Phase: current.getPhase(), round: current}
 	if err != nil || status.Phase == PhaseNormal || status.Phase == PhaseMerging {
 		return status, err
 	}
-	result, err := c.commitUnverified(ctx, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
+	result, err := m.etcd.CommitUnverified(ctx, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
 		clientv3.OpGet(current.getMissingKey(""), clientv3.WithPrefix(), clientv3.WithLimit(maxServerCount)),
 		clientv3.OpGet(current.getReportKey(UnknownServers)),
 	}, nil))
 	if err != nil {
-		return RecoveryStatus{}, err
+		return Status{}, err
 	}
-	response := result.responses[0].GetResponseTxn()
+	response := result.Responses[0].GetResponseTxn()
 	if !response.Succeeded {
-		return c.readRecoveryStatus(ctx, maxServerCount)
+		return m.ReadStatus(ctx, maxServerCount)
 	}
 	missing := response.Responses[0].GetResponseRange()
 	status.MissingCount = int(missing.Count)
 	for _, entry := range missing.Kvs {
 		status.MissingServers = append(status.MissingServers, cluster.NodeID(entry.Key[len(current.getMissingKey("")):]))
 	}
-	if getModRevision(response.Responses[1]) == 0 {
+	if store.GetModRevision(response.Responses[1]) == 0 {
 		status.MissingCount, status.MissingServers = status.MissingCount+1, append(status.MissingServers, UnknownServers)
 	}
 	return status, nil
 }
 
 // FormatMissingServers returns the IDs of the missing servers, with commas between them.
-func (s RecoveryStatus) FormatMissingServers() string {
+func (s Status) FormatMissingServers() string {
 	var ids []string
 	for _, id := range s.MissingServers {
 		ids = append(ids, string(id))
@@ -173,9 +151,9 @@ func (s RecoveryStatus) FormatMissingServers() string {
 }
 
 // fenceError is ErrHistoryLost with the operator's next step.
-type fenceError struct{ status RecoveryStatus }
+type fenceError struct{ status Status }
 
-func (fenceError) Unwrap() error { return ErrHistoryLost }
+func (fenceError) Unwrap() error { return store.ErrHistoryLost }
 
 func (e fenceError) Error() string {
 	message := "etcd has lost its history and needs `bitlark etcd restore`"

@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"
@@ -15,16 +15,16 @@ import (
 )
 
 const (
-	progressRetryDelay = 25 * time.Millisecond
+	ProgressRetryDelay = 25 * time.Millisecond
 	// barrierInterval limits the etcd reads that lookups of unknown names can cause.
 	barrierInterval = 10 * time.Millisecond
 	// maxBatchWait is how long a batch waits for the previous one. Far from etcd, a lookup has time for only one read.
 	maxBatchWait = 100 * time.Millisecond
 )
 
-// watchBarrier lets callers wait until a watch has seen every change that preceded their call.
+// WatchBarrier lets callers wait until a watch has seen every change that preceded their call.
 // All callers that arrive between the starts of two etcd reads share the second.
-type watchBarrier struct {
+type WatchBarrier struct {
 	requested      chan struct{}
 	progressNeeded chan struct{}
 
@@ -42,29 +42,11 @@ type barrierBatch struct {
 	err       error // Set before done is closed.
 }
 
-func newWatchBarrier() *watchBarrier {
-	return &watchBarrier{requested: make(chan struct{}, 1), progressNeeded: make(chan struct{}, 1), targets: make(map[chan struct{}]int64)}
+func NewWatchBarrier() *WatchBarrier {
+	return &WatchBarrier{requested: make(chan struct{}, 1), progressNeeded: make(chan struct{}, 1), targets: make(map[chan struct{}]int64)}
 }
 
-// WaitForStreamWatch returns once the observer of WatchStreams has seen every swap that finished
-// before the call. After a loss it waits for what etcd still has, and returns ErrHistoryLost.
-// It fails at once if etcd has been silent for longer than ctx has left.
-func (c *Client) WaitForStreamWatch(ctx context.Context) error {
-	if deadline, found := ctx.Deadline(); found {
-		if delay := c.barrier.getDelay(); delay > time.Until(deadline) {
-			return fmt.Errorf("wait for etcd: no answer for %v", delay.Round(time.Millisecond))
-		}
-	}
-	batch := c.barrier.joinBatch()
-	select {
-	case <-batch.done:
-		return batch.err
-	case <-ctx.Done():
-		return fmt.Errorf("wait for etcd: %w", ctx.Err())
-	}
-}
-
-func (b *watchBarrier) getDelay() time.Duration {
+func (b *WatchBarrier) getDelay() time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.runningBatches) == 0 {
@@ -73,7 +55,7 @@ func (b *watchBarrier) getDelay() time.Duration {
 	return time.Since(b.runningBatches[0].startedAt)
 }
 
-func (b *watchBarrier) joinBatch() *barrierBatch {
+func (b *WatchBarrier) joinBatch() *barrierBatch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.nextBatch == nil {
@@ -83,7 +65,7 @@ func (b *watchBarrier) joinBatch() *barrierBatch {
 	return b.nextBatch
 }
 
-func (b *watchBarrier) startBatch() *barrierBatch {
+func (b *WatchBarrier) startBatch() *barrierBatch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	batch := b.nextBatch
@@ -91,7 +73,7 @@ func (b *watchBarrier) startBatch() *barrierBatch {
 	return batch
 }
 
-func (b *watchBarrier) finishBatch(batch *barrierBatch, err error) {
+func (b *WatchBarrier) finishBatch(batch *barrierBatch, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.runningBatches = slices.DeleteFunc(b.runningBatches, func(running *barrierBatch) bool { return running == batch })
@@ -99,17 +81,18 @@ func (b *watchBarrier) finishBatch(batch *barrierBatch, err error) {
 	close(batch.done)
 }
 
-func (c *Client) serveBarrier(ctx context.Context) {
+// ServeBarrier answers the callers of barrier.WaitForWatch until ctx ends.
+func (c *Conn) ServeBarrier(ctx context.Context, barrier *WatchBarrier) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.barrier.requested:
+		case <-barrier.requested:
 		}
-		batch := c.barrier.startBatch()
-		reads.Go(func() { c.barrier.finishBatch(batch, c.waitForCurrentRevision(ctx)) })
+		batch := barrier.startBatch()
+		reads.Go(func() { barrier.finishBatch(batch, c.waitForCurrentRevision(ctx, barrier)) })
 		select {
 		case <-batch.done:
 			timing.SleepFor(ctx, barrierInterval)
@@ -118,28 +101,28 @@ func (c *Client) serveBarrier(ctx context.Context) {
 	}
 }
 
-func (c *Client) waitForCurrentRevision(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (c *Conn) waitForCurrentRevision(ctx context.Context, barrier *WatchBarrier) error {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
-	result, err := c.commitVerified(ctx, readAccess)
+	result, err := c.CommitVerified(ctx, ReadAccess)
 	if errors.Is(err, ErrHistoryLost) {
-		result, err = c.commitMembership(ctx, readAccess, clientv3.OpGet(generationKey))
+		result, err = c.CommitMembership(ctx, ReadAccess, clientv3.OpGet(GenerationKey))
 	}
 	if err != nil {
 		return err
 	}
-	reached := c.barrier.addTarget(result.revision)
-	defer c.barrier.removeTarget(reached)
+	reached := barrier.addTarget(result.Revision)
+	defer barrier.removeTarget(reached)
 	select {
 	case <-reached:
 		return c.CheckHistoryIntact()
 	case <-ctx.Done():
-		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.revision, ctx.Err())
+		return fmt.Errorf("stream watch has not reached etcd revision %d: %w", result.Revision, ctx.Err())
 	}
 }
 
 // addTarget returns a channel that is closed once the watch has seen revision.
-func (b *watchBarrier) addTarget(revision int64) chan struct{} {
+func (b *WatchBarrier) addTarget(revision int64) chan struct{} {
 	reached := make(chan struct{})
 	b.mu.Lock()
 	b.targets[reached] = revision
@@ -150,14 +133,14 @@ func (b *watchBarrier) addTarget(revision int64) chan struct{} {
 	return reached
 }
 
-func (b *watchBarrier) removeTarget(reached chan struct{}) {
+func (b *WatchBarrier) removeTarget(reached chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.targets, reached)
 }
 
 // advanceRevision records that the watch has seen revision, and reports whether no target is pending.
-func (b *watchBarrier) advanceRevision(revision int64) bool {
+func (b *WatchBarrier) advanceRevision(revision int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.seenRevision = max(b.seenRevision, revision)
@@ -168,4 +151,21 @@ func (b *watchBarrier) advanceRevision(revision int64) bool {
 		}
 	}
 	return len(b.targets) == 0
+}
+
+// WaitForWatch returns once the watch has seen every change that preceded the call. It fails at once if etcd
+// has been silent for longer than ctx has left.
+func (b *WatchBarrier) WaitForWatch(ctx context.Context) error {
+	if deadline, found := ctx.Deadline(); found {
+		if delay := b.getDelay(); delay > time.Until(deadline) {
+			return fmt.Errorf("wait for etcd: no answer for %v", delay.Round(time.Millisecond))
+		}
+	}
+	batch := b.joinBatch()
+	select {
+	case <-batch.done:
+		return batch.err
+	case <-ctx.Done():
+		return fmt.Errorf("wait for etcd: %w", ctx.Err())
+	}
 }

@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"
@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// minHedgeDelay is above most cross-region etcd writes, and far below etcd's own 7 s timeout.
-	minHedgeDelay = 400 * time.Millisecond
-	// followInterval is how often a waiting request checks whether to try another member.
-	followInterval = minHedgeDelay / 4
+	// MinHedgeDelay is above most cross-region etcd writes, and far below etcd's own 7 s timeout.
+	MinHedgeDelay = 400 * time.Millisecond
+	// FollowInterval is how often a waiting request checks whether to try another member.
+	FollowInterval = MinHedgeDelay / 4
 	// A hedge or two for each lease renewal, and a burst that takes all requests in flight to three more members.
 	hedgesPerSecond = 1
-	hedgeBurst      = 3 * (2*maxBatchesInFlight + 2)
-	requestTimeout  = 10 * time.Second
+	hedgeBurst      = 3 * (2*MaxBatchesInFlight + 2)
+	RequestTimeout  = 10 * time.Second
 )
 
 // endpointSet has one etcd client for each member. A single client would spread requests over
@@ -61,7 +61,7 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 			Logger:               zap.NewNop(),
 		})
 		if err != nil {
-			set.closeClients()
+			set.Close()
 			return nil, fmt.Errorf("create etcd client for %q: %w", endpoint, err)
 		}
 		set.clients, set.connections[client] = append(set.clients, client), tracked
@@ -69,24 +69,24 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 	return set, nil
 }
 
-func (s *endpointSet) closeClients() {
-	for _, client := range s.clients {
+func (c *endpointSet) Close() {
+	for _, client := range c.clients {
 		client.Close()
 	}
 }
 
 type etcdRequest[T any] func(ctx context.Context, client *clientv3.Client) (T, error)
 
-// callEtcd sends request to the preferred member first. See callEtcdFrom.
-func callEtcd[T any](ctx context.Context, set *endpointSet, request etcdRequest[T]) (T, error) {
+// CallEtcd sends request to the preferred member first. See callEtcdFrom.
+func CallEtcd[T any](ctx context.Context, set *Conn, request etcdRequest[T]) (T, error) {
 	return callEtcdFrom(ctx, set, int(set.preferred.Load()), request)
 }
 
 // callEtcdFrom sends request to member firstIndex, and to one more member after each error and
 // each hedge delay. A member without a leader holds the request until the election ends, so nothing
 // polls. It returns the first success, so a write must obey the rule in write.go.
-func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, request etcdRequest[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func callEtcdFrom[T any](ctx context.Context, set *Conn, firstIndex int, request etcdRequest[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	type outcome struct {
 		index    int
@@ -121,7 +121,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 		}
 	}
 	startNextAttempt()
-	ticker := time.NewTicker(followInterval)
+	ticker := time.NewTicker(FollowInterval)
 	defer ticker.Stop()
 	for knownPreferred := set.preferred.Load(); ; {
 		select {
@@ -142,7 +142,7 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 				startNextAttempt()
 			}
 		case <-ticker.C:
-			isOverdue, preferred := time.Since(hedgedAt) >= set.hedgeDelay.GetDelay(minHedgeDelay), set.preferred.Load()
+			isOverdue, preferred := time.Since(hedgedAt) >= set.hedgeDelay.GetDelay(MinHedgeDelay), set.preferred.Load()
 			switch {
 			case preferred != knownPreferred && isOverdue && !inFlight[preferred]:
 				knownPreferred, hedgedAt = preferred, time.Now() // Another request has found a member that works.
@@ -154,33 +154,42 @@ func callEtcdFrom[T any](ctx context.Context, set *endpointSet, firstIndex int, 
 	}
 }
 
-// commitOperations applies operations in one transaction. Each write must have its own condition.
-func (s *endpointSet) commitOperations(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
+// CommitOperations applies operations in one transaction. Each write must have its own condition.
+func (c *Conn) CommitOperations(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return CallEtcd(ctx, c, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
 		return client.Txn(ctx).Then(operations...).Commit()
 	})
 }
 
-// commitInBatches applies writes in transactions of up to maxBatchSize.
-func (s *endpointSet) commitInBatches(ctx context.Context, writes []clientv3.Op) error {
-	for _, batch := range splitWrites(writes) {
-		if _, err := s.commitOperations(ctx, batch...); err != nil {
+// CommitInBatches applies writes in transactions of up to MaxBatchSize.
+func (c *Conn) CommitInBatches(ctx context.Context, writes []clientv3.Op) error {
+	for _, batch := range SplitWrites(writes) {
+		if _, err := c.CommitOperations(ctx, batch...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readKey performs a linearizable range read.
-func (s *endpointSet) readKey(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
+// ReadKey performs a linearizable range read.
+func (c *Conn) ReadKey(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return CallEtcd(ctx, c, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
 		return client.Get(ctx, key, options...)
 	})
 }
 
-// grantLease returns a lease of lifetime, rounded down to seconds. A further copy of the request only grants a lease without keys.
-func (s *endpointSet) grantLease(ctx context.Context, lifetime time.Duration) (*clientv3.LeaseGrantResponse, error) {
-	return callEtcd(ctx, s, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
+// GrantLease returns a lease of lifetime, rounded down to seconds. A further copy of the request only grants a lease without keys.
+func (c *Conn) GrantLease(ctx context.Context, lifetime time.Duration) (*clientv3.LeaseGrantResponse, error) {
+	return CallEtcd(ctx, c, func(ctx context.Context, client *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
 		return client.Grant(ctx, int64(lifetime.Seconds()))
 	})
 }
+
+// GetPreferredClient is for requests that are not safe to repeat.
+// GetPreferredClient returns the client of the member that last answered first.
+func (c *Conn) GetPreferredClient() *clientv3.Client {
+	return c.clients[c.preferred.Load()]
+}
+
+// ListClients returns one client for each member, in the order of Options.Endpoints.
+func (c *Conn) ListClients() []*clientv3.Client { return c.clients }

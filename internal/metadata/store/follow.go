@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"cmp"
@@ -16,61 +16,61 @@ import (
 
 const listPageSize = 2000
 
-// prefixObserver receives the contents of a key prefix from one goroutine.
-type prefixObserver interface {
-	// resetKeys replaces everything that the observer knows.
-	resetKeys(entries []*mvccpb.KeyValue, revision int64)
-	applyEvents(events []*clientv3.Event)
+// PrefixObserver receives the contents of a key prefix from one goroutine.
+type PrefixObserver interface {
+	// ResetKeys replaces everything that the observer knows.
+	ResetKeys(entries []*mvccpb.KeyValue, revision int64)
+	ApplyEvents(events []*clientv3.Event)
 }
 
-// smallObserver is a prefixObserver of few keys, which change rarely.
-type smallObserver interface{ countKeys() int }
+// smallObserver is a PrefixObserver of few keys, which change rarely.
+type smallObserver interface{ CountKeys() int }
 
-// fleetObserver is a prefixObserver of keys that every node both writes and follows.
+// fleetObserver is a PrefixObserver of keys that every node both writes and follows.
 type fleetObserver interface {
-	// getWatchPause returns how long the watch stays closed after each message. etcd then sends the events
+	// GetWatchPause returns how long the watch stays closed after each message. etcd then sends the events
 	// of that time in one message.
-	getWatchPause() time.Duration
-	followRelay(ctx context.Context, revision int64) int64
+	GetWatchPause() time.Duration
+	FollowRelay(ctx context.Context, revision int64) int64
 }
 
-func getWatchPause(observer prefixObserver) time.Duration {
+func getWatchPause(observer PrefixObserver) time.Duration {
 	if fleet, isFleet := observer.(fleetObserver); isFleet {
-		return fleet.getWatchPause()
+		return fleet.GetWatchPause()
 	}
 	return 0
 }
 
-// followPrefix lists and then watches prefix until ctx ends. It resumes on another member when
+// FollowPrefix lists and then watches prefix until ctx ends. It resumes on another member when
 // the preferred one changes, and lists again if its revision has been compacted. barrier, if not
 // nil, learns each revision that observer has seen.
 //
 // A fenced etcd knows less than observer does, so the watch continues at the fence without a list.
-func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefixObserver, barrier *watchBarrier) {
+func (c *Conn) FollowPrefix(ctx context.Context, prefix string, observer PrefixObserver, barrier *WatchBarrier) {
 	var revision int64
 	hasState := false
 	for fenceID := c.GetFenceID(); ; {
 		if fleet, isFleet := observer.(fleetObserver); isFleet {
-			revision = fleet.followRelay(ctx, revision)
+			revision = fleet.FollowRelay(ctx, revision)
 		}
-		if current := c.history.getHistory().fence; current.ID != fenceID && revision != 0 {
-			fenceID, revision = current.ID, current.revision
+		if current := c.GetHistory().Fence; current.ID != fenceID && revision != 0 {
+			fenceID, revision = current.ID, current.Revision
 		}
 		var err error
 		if hasState = hasState || revision != 0; revision == 0 {
 			revision, err = c.loadPrefix(ctx, prefix, observer, hasState)
 		} else if small, isSmall := observer.(smallObserver); isSmall {
-			revision = c.skipUnchangedRevisions(ctx, prefix, revision, small.countKeys())
+			revision = c.SkipUnchangedRevisions(ctx, prefix, revision, small.CountKeys())
 		}
 		if err == nil {
 			hasState = true
-			revision, err = c.watchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
+			revision, err = c.WatchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
 		}
 		if errors.Is(err, rpctypes.ErrCompacted) {
 			revision = 0
 		}
 		c.logger.Debug("etcd watch restarts", "prefix", prefix, "error", err)
-		if !timing.SleepFor(ctx, max(retryDelay, getWatchPause(observer))) {
+		if !timing.SleepFor(ctx, max(RetryDelay, getWatchPause(observer))) {
 			return
 		}
 	}
@@ -78,53 +78,53 @@ func (c *Client) followPrefix(ctx context.Context, prefix string, observer prefi
 
 // loadPrefix gives observer the contents of prefix and returns their revision, or 0 with an error. If observer
 // has state and etcd has lost data, observer keeps its state and receives only the keys that follow the fence.
-func (c *Client) loadPrefix(ctx context.Context, prefix string, observer prefixObserver, hasState bool) (int64, error) {
-	entries, revision, err := c.listPrefix(ctx, prefix)
+func (c *Conn) loadPrefix(ctx context.Context, prefix string, observer PrefixObserver, hasState bool) (int64, error) {
+	entries, revision, err := c.ListPrefix(ctx, prefix)
 	if err == nil && hasState {
-		_, err = c.commitVerified(ctx, readAccess)
+		_, err = c.CommitVerified(ctx, ReadAccess)
 	}
 	if err == nil {
-		observer.resetKeys(entries, revision)
+		observer.ResetKeys(entries, revision)
 		return revision, nil
 	}
-	fence := c.history.getHistory().fence
+	fence := c.GetHistory().Fence
 	if !errors.Is(err, ErrHistoryLost) || fence.ID == "" {
 		return 0, err
 	}
 	slices.SortFunc(entries, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	var events []*clientv3.Event
 	for _, entry := range entries {
-		if entry.ModRevision > fence.revision {
+		if entry.ModRevision > fence.Revision {
 			events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: entry})
 		}
 	}
 	if len(events) > 0 {
-		observer.applyEvents(events)
+		observer.ApplyEvents(events)
 	}
 	return revision, nil
 }
 
-// skipUnchangedRevisions returns etcd's current revision if prefix still has exactly the keyCount keys that it
+// SkipUnchangedRevisions returns etcd's current revision if prefix still has exactly the keyCount keys that it
 // had at revision, and otherwise revision. etcd decodes every later write of any key for a watch that resumes,
 // and applies no write meanwhile.
-func (c *Client) skipUnchangedRevisions(ctx context.Context, prefix string, revision int64, keyCount int) int64 {
-	changed, err := c.endpoints.readKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithMinModRev(revision+1), clientv3.WithLimit(1))
+func (c *Conn) SkipUnchangedRevisions(ctx context.Context, prefix string, revision int64, keyCount int) int64 {
+	changed, err := c.ReadKey(ctx, prefix, clientv3.WithPrefix(), clientv3.WithMinModRev(revision+1), clientv3.WithLimit(1))
 	if err != nil || len(changed.Kvs) > 0 || changed.Count != int64(keyCount) { // Count ignores the filter.
 		return revision
 	}
 	return max(revision, changed.Header.Revision)
 }
 
-// listPrefix reads all keys under prefix at one revision.
-func (c *Client) listPrefix(ctx context.Context, prefix string) (entries []*mvccpb.KeyValue, revision int64, err error) {
+// ListPrefix reads all keys under prefix at one revision.
+func (c *Conn) ListPrefix(ctx context.Context, prefix string) (entries []*mvccpb.KeyValue, revision int64, err error) {
 	return c.listPrefixAt(ctx, prefix, 0)
 }
 
-// listPrefixAt is listPrefix at revision, or at the current one for 0.
-func (c *Client) listPrefixAt(ctx context.Context, prefix string, revision int64) ([]*mvccpb.KeyValue, int64, error) {
+// listPrefixAt is ListPrefix at revision, or at the current one for 0.
+func (c *Conn) listPrefixAt(ctx context.Context, prefix string, revision int64) ([]*mvccpb.KeyValue, int64, error) {
 	var entries []*mvccpb.KeyValue
 	for startKey := prefix; ; {
-		page, err := c.endpoints.readKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
+		page, err := c.ReadKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
 			clientv3.WithRev(revision), clientv3.WithLimit(listPageSize))
 		if err != nil {
 			return nil, 0, err
@@ -140,14 +140,14 @@ func (c *Client) listPrefixAt(ctx context.Context, prefix string, revision int64
 	}
 }
 
-// watchPrefix delivers the events after revision and returns the last revision that it covered.
-func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revision int64, observer prefixObserver, barrier *watchBarrier) (int64, error) {
+// WatchPrefix delivers the events after revision and returns the last revision that it covered.
+func (c *Conn) WatchPrefix(ctx context.Context, prefix, fenceID string, revision int64, observer PrefixObserver, barrier *WatchBarrier) (int64, error) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
-	index := c.endpoints.preferred.Load()
-	client := c.endpoints.clients[index]
+	index := c.preferred.Load()
+	client := c.clients[index]
 	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
-		for timing.WaitForTick(ctx, retryDelay) && c.endpoints.preferred.Load() == index && c.GetFenceID() == fenceID {
+		for timing.WaitForTick(ctx, RetryDelay) && c.preferred.Load() == index && c.GetFenceID() == fenceID {
 			continue
 		}
 		cancel()
@@ -168,7 +168,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 				if err := watcher.RequestProgress(ctx); err != nil {
 					return revision, err
 				}
-				progressRetry = time.After(progressRetryDelay)
+				progressRetry = time.After(ProgressRetryDelay)
 			}
 		}
 		select {
@@ -184,7 +184,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix, fenceID string, revisi
 			case response.IsProgressNotify():
 				revision = max(revision, response.Header.Revision)
 			case len(response.Events) > 0:
-				observer.applyEvents(response.Events)
+				observer.ApplyEvents(response.Events)
 				revision = response.Events[len(response.Events)-1].Kv.ModRevision
 				if getWatchPause(observer) > 0 {
 					return revision, nil

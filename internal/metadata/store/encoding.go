@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"encoding/json"
@@ -15,7 +15,7 @@ type envelope[T any] struct {
 	Value   T   `json:"value"`
 }
 
-func encodeValue(value any) string {
+func EncodeValue(value any) string {
 	encoded, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
@@ -23,7 +23,7 @@ func encodeValue(value any) string {
 	return fmt.Sprintf(`{"version":%d,"value":%s}`, FormatVersion, encoded)
 }
 
-func decodeValue[T any](key, encoded []byte) (T, error) {
+func DecodeValue[T any](key, encoded []byte) (T, error) {
 	var wrapper envelope[T]
 	err := json.Unmarshal(encoded, &wrapper)
 	if wrapper.Version != FormatVersion && (err == nil || wrapper.Version != 0) {
@@ -35,16 +35,16 @@ func decodeValue[T any](key, encoded []byte) (T, error) {
 	return wrapper.Value, nil
 }
 
-// decodeRead returns the value of a read of one key, or the zero value if the key is absent.
-func decodeRead[T any](read *etcdserverpb.ResponseOp) (value T, err error) {
+// DecodeRead returns the value of a read of one key, or the zero value if the key is absent.
+func DecodeRead[T any](read *etcdserverpb.ResponseOp) (value T, err error) {
 	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
-		return decodeValue[T](entries[0].Key, entries[0].Value)
+		return DecodeValue[T](entries[0].Key, entries[0].Value)
 	}
 	return value, nil
 }
 
-// getModRevision returns the revision of the last change of a key that was read, or 0 if it is absent.
-func getModRevision(read *etcdserverpb.ResponseOp) int64 {
+// GetModRevision returns the revision of the last change of a key that was read, or 0 if it is absent.
+func GetModRevision(read *etcdserverpb.ResponseOp) int64 {
 	if entries := read.GetResponseRange().Kvs; len(entries) > 0 {
 		return entries[0].ModRevision
 	}

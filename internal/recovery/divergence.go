@@ -1,4 +1,4 @@
-package metadata
+package recovery
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	grpcmetadata "google.golang.org/grpc/metadata"
 
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -100,7 +101,7 @@ func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) err
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
 	polls.Go(func() { // etcd requires the leader only when a request arrives, and may then name one that has crashed.
-		for timing.SleepFor(ctx, followInterval) {
+		for timing.SleepFor(ctx, store.FollowInterval) {
 			if _, err := ReadMemberState(ctx, member); errors.Is(err, rpctypes.ErrNoLeader) {
 				cancel(err)
 			}
@@ -128,8 +129,8 @@ func (s MemberState) excludesGeneration(other MemberState) bool {
 	if other.Generation == s.Generation || other.Generation.ModRevision > s.Revision {
 		return false
 	}
-	own, ownErr := decodeValue[fence]([]byte(generationKey), []byte(s.Generation.Value))
-	earlier, err := decodeValue[fence]([]byte(generationKey), []byte(other.Generation.Value))
+	own, ownErr := store.DecodeValue[store.Fence]([]byte(store.GenerationKey), []byte(s.Generation.Value))
+	earlier, err := store.DecodeValue[store.Fence]([]byte(store.GenerationKey), []byte(other.Generation.Value))
 	// Only its merge or a restore follows a fence, and a restore raises the floor.
 	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.ID != own.ID && earlier.NumberFloor >= own.NumberFloor
 	return other.Revision >= s.Generation.ModRevision || isFenceUnrestored
@@ -146,7 +147,7 @@ func (s MemberState) checkContained(ctx context.Context, target clientv3.KV) err
 
 func readMemberState(ctx context.Context, member clientv3.KV, option clientv3.OpOption) (MemberState, error) {
 	for {
-		response, err := member.Txn(ctx).Then(clientv3.OpGet(generationKey, option), clientv3.OpGet(lastWriterKey, option)).Commit()
+		response, err := member.Txn(ctx).Then(clientv3.OpGet(store.GenerationKey, option), clientv3.OpGet(store.LastWriterKey, option)).Commit()
 		if errors.Is(err, rpctypes.ErrLeaderChanged) {
 			continue
 		}
@@ -166,12 +167,12 @@ func readMemberState(ctx context.Context, member clientv3.KV, option clientv3.Op
 
 // checkMembersAgree fails if two endpoints have different histories. A member that does not answer now
 // compares itself with the others before it serves again.
-func (m *Maintenance) checkMembersAgree(ctx context.Context) error {
+func (m *Operator) checkMembersAgree(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, restoreComparisonTimeout)
 	defer cancel()
 	var comparisons errgroup.Group
-	for index, first := range m.client.endpoints.clients {
-		for _, second := range m.client.endpoints.clients[:index] {
+	for index, first := range m.etcd.ListClients() {
+		for _, second := range m.etcd.ListClients()[:index] {
 			comparisons.Go(func() error {
 				if err := CompareHistories(ctx, first, second); errors.Is(err, ErrDiverged) {
 					return fmt.Errorf("%s and %s: %w; replace the member that differs from the majority, or empty the data-dir of all",

@@ -1,4 +1,4 @@
-package metadata
+package recovery
 
 import (
 	"context"
@@ -11,13 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata/store"
 )
 
 const (
 	// formerServerPrefix has the key ID/ADDRESS for each peer address, or "", that anyone knows of a former server.
 	// Nothing shows which address is the newest: a backup and a data-dir can both be old. The keys outlast a round.
-	formerServerPrefix = recoveryPrefix + "former/"
-	roundPrefix        = recoveryPrefix + "round/"
+	formerServerPrefix = KeyPrefix + "former/"
+	roundPrefix        = KeyPrefix + "round/"
 	// UnknownServers is missing until a backup or a node has supplied a list of the servers from before the loss.
 	UnknownServers cluster.NodeID = "unknown-servers"
 	// maxConcurrentRemovalCount lets one command probe the addresses of a whole site within a few timeouts.
@@ -27,19 +28,19 @@ const (
 // ErrNotFormerServer indicates that no fence knows a server with some ID.
 var ErrNotFormerServer = errors.New("no former server has that id")
 
-// serverAddresses has the known peer addresses of servers.
-type serverAddresses map[cluster.NodeID][]string
+// ServerAddresses has the known peer addresses of servers.
+type ServerAddresses map[cluster.NodeID][]string
 
-func (s serverAddresses) addServer(id cluster.NodeID, address string) {
+func (s ServerAddresses) AddServer(id cluster.NodeID, address string) {
 	if !slices.Contains(s[id], address) {
 		s[id] = append(s[id], address)
 	}
 }
 
-func newServerAddresses(ids []cluster.NodeID, addresses map[cluster.NodeID]string) serverAddresses {
-	servers := make(serverAddresses)
+func NewServerAddresses(ids []cluster.NodeID, addresses map[cluster.NodeID]string) ServerAddresses {
+	servers := make(ServerAddresses)
 	for _, id := range ids {
-		servers.addServer(id, addresses[id])
+		servers.AddServer(id, addresses[id])
 	}
 	return servers
 }
@@ -50,39 +51,39 @@ func getFormerServerKey(id cluster.NodeID, address string) string {
 
 // getMissingKey returns the key that exists while the former server id has neither reported in r nor been removed.
 func (r round) getMissingKey(id cluster.NodeID) string {
-	return roundPrefix + r.getID() + "/missing/" + string(id)
+	return roundPrefix + r.GetRoundID() + "/missing/" + string(id)
 }
 
 func (r round) getReportKey(id cluster.NodeID) string {
-	return roundPrefix + r.getID() + "/reported/" + string(id)
+	return roundPrefix + r.GetRoundID() + "/reported/" + string(id)
 }
 
 // getRemovalHorizon returns the revision after which a removal counts. The ID of an earlier one may have returned in a history that etcd has lost.
 func (r round) getRemovalHorizon() int64 {
-	return max(getModRevision(r.keys[generationKey]), getModRevision(r.keys[coldStartKey]))
+	return max(store.GetModRevision(r.keys[store.GenerationKey]), store.GetModRevision(r.keys[store.ColdStartKey]))
 }
 
 // commitInFence applies writes unless the fence of current has ended or its merge has started.
-func (c *Client) commitInFence(ctx context.Context, current round, writes ...clientv3.Op) error {
-	return c.endpoints.commitInGeneration(ctx, encodeValue(current.getOpenFence()), writes)
+func (m *machine) commitInFence(ctx context.Context, current round, writes ...clientv3.Op) error {
+	return m.etcd.CommitInGeneration(ctx, store.EncodeValue(current.getOpenFence()), writes)
 }
 
 // addFormerServers stores servers, and marks each stored server as missing in current unless it has reported or been removed.
 // It omits the writes that etcd has, or each server would cause one for every other. It adds the stored servers to servers.
-func (c *Client) addFormerServers(ctx context.Context, current round, servers serverAddresses) error {
+func (m *machine) addFormerServers(ctx context.Context, current round, servers ServerAddresses) error {
 	isStored := make(map[string]bool)
-	stored, err := c.commitUnverified(ctx, clientv3.OpGet(formerServerPrefix, clientv3.WithPrefix()),
-		clientv3.OpGet(roundPrefix+current.getID()+"/", clientv3.WithPrefix()),
-		clientv3.OpGet(removalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(current.getRemovalHorizon()+1)))
+	stored, err := m.etcd.CommitUnverified(ctx, clientv3.OpGet(formerServerPrefix, clientv3.WithPrefix()),
+		clientv3.OpGet(roundPrefix+current.GetRoundID()+"/", clientv3.WithPrefix()),
+		clientv3.OpGet(store.RemovalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(current.getRemovalHorizon()+1)))
 	if err != nil {
 		return fmt.Errorf("list the former servers: %w", err)
 	}
-	for _, response := range stored.responses {
+	for _, response := range stored.Responses {
 		for _, entry := range response.GetResponseRange().Kvs {
 			isStored[string(entry.Key)] = true
 			if suffix, isFormer := strings.CutPrefix(string(entry.Key), formerServerPrefix); isFormer {
 				id, address, _ := strings.Cut(suffix, "/")
-				servers.addServer(cluster.NodeID(id), address)
+				servers.AddServer(cluster.NodeID(id), address)
 			}
 		}
 	}
@@ -90,37 +91,37 @@ func (c *Client) addFormerServers(ctx context.Context, current round, servers se
 	for id, addresses := range servers {
 		for _, address := range addresses {
 			if key := getFormerServerKey(id, address); !isStored[key] {
-				writes = append(writes, newConditionalWrite(key, 0, clientv3.OpPut(key, "")))
+				writes = append(writes, store.NewConditionalWrite(key, 0, clientv3.OpPut(key, "")))
 			}
 		}
-		missingKey, reportKey, removalKey := current.getMissingKey(id), current.getReportKey(id), removalPrefix+string(id)
-		isRemoved := isStored[removalKey] && id != c.self.Load().ID // A running server has returned since its removal.
+		missingKey, reportKey, removalKey := current.getMissingKey(id), current.getReportKey(id), store.RemovalPrefix+string(id)
+		isRemoved := isStored[removalKey] && id != m.self.ID // A running server has returned since its removal.
 		if !isStored[missingKey] && !isStored[reportKey] && !isRemoved {
-			conditions := []clientv3.Cmp{compareRevision(missingKey, 0), compareRevision(reportKey, 0), compareNotChangedAfter(removalKey, stored.revision)}
+			conditions := []clientv3.Cmp{store.CompareRevision(missingKey, 0), store.CompareRevision(reportKey, 0), store.CompareNotChangedAfter(removalKey, stored.Revision)}
 			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(missingKey, "")}, nil))
 		}
 	}
-	if err := c.commitInFence(ctx, current, writes...); err != nil {
+	if err := m.commitInFence(ctx, current, writes...); err != nil {
 		return fmt.Errorf("store %d former servers: %w", len(servers), err)
 	}
 	return nil
 }
 
 // addRegisteredServers is addFormerServers for servers and for those that are registered in etcd.
-func (c *Client) addRegisteredServers(ctx context.Context, current round, servers serverAddresses) error {
-	registered, err := c.listRegisteredServers(ctx)
+func (m *machine) addRegisteredServers(ctx context.Context, current round, servers ServerAddresses) error {
+	registered, err := ListRegisteredServers(ctx, m.etcd)
 	if err != nil {
 		return err
 	}
 	for id, address := range registered {
-		servers.addServer(id, address)
+		servers.AddServer(id, address)
 	}
-	return c.addFormerServers(ctx, current, servers)
+	return m.addFormerServers(ctx, current, servers)
 }
 
-// listRegisteredServers returns the peer address of each registered server.
-func (c *Client) listRegisteredServers(ctx context.Context) (map[cluster.NodeID]string, error) {
-	members, _, err := listValues[cluster.Member](ctx, c, memberPrefix)
+// ListRegisteredServers returns the peer address of each registered server.
+func ListRegisteredServers(ctx context.Context, etcd *store.Conn) (map[cluster.NodeID]string, error) {
+	members, _, err := store.ListValues[cluster.Member](ctx, etcd, store.MemberPrefix)
 	addresses := make(map[cluster.NodeID]string)
 	for _, member := range members {
 		if member.Role == cluster.RoleServer {
@@ -131,37 +132,42 @@ func (c *Client) listRegisteredServers(ctx context.Context) (map[cluster.NodeID]
 }
 
 // storeReport states that server id has nothing more to write back in current. addFormerServers must precede it.
-func (c *Client) storeReport(ctx context.Context, current round, id cluster.NodeID) error {
-	key := current.getReportKey(id)
-	return c.commitInFence(ctx, current, newConditionalWrite(key, 0, clientv3.OpPut(key, ""), clientv3.OpDelete(current.getMissingKey(id))))
+func (m *machine) storeReport(ctx context.Context, current round, id cluster.NodeID) error {
+	return m.commitInFence(ctx, current, current.BuildReportWrite(id))
+}
+
+// BuildReportWrite returns the write by which server id is no longer missing in r.
+func (r round) BuildReportWrite(id cluster.NodeID) clientv3.Op {
+	key := r.getReportKey(id)
+	return store.NewConditionalWrite(key, 0, clientv3.OpPut(key, ""), clientv3.OpDelete(r.getMissingKey(id)))
 }
 
 // RemoveFormerServers records the operator's statement that the servers ids have stopped permanently, and deletes their
 // registrations. It removes none if one of them is unknown (ErrNotFormerServer), or holds a lease or answers (ErrMemberLive).
-func (c *Client) RemoveFormerServers(ctx context.Context, ids ...cluster.NodeID) error {
-	current, err := c.readRound(ctx)
+func (m *machine) RemoveFormerServers(ctx context.Context, ids ...cluster.NodeID) error {
+	current, err := m.readRound(ctx)
 	if err != nil {
 		return err
 	}
-	former := make(serverAddresses)
+	former := make(ServerAddresses)
 	if current.getPhase() == PhaseMerging {
-		return errGenerationChanged
+		return store.ErrGenerationChanged
 	}
 	if current.getPhase() != PhaseNormal {
-		if err := c.addRegisteredServers(ctx, current, former); err != nil {
+		if err := m.addRegisteredServers(ctx, current, former); err != nil {
 			return err
 		}
 		former[UnknownServers] = nil
 	}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
-	registrations, checkErrors := make([]readSet, len(ids)), make([]error, len(ids))
+	registrations, checkErrors := make([]store.ReadSet, len(ids)), make([]error, len(ids))
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentRemovalCount)
 	for index, id := range ids {
 		calls.Go(func() error {
 			err := ErrNotFormerServer
 			if addresses, isFormer := former[id]; isFormer {
-				registrations[index], err = c.readStoppedRegistration(ctx, id, addresses)
+				registrations[index], err = m.readStoppedRegistration(ctx, id, addresses)
 			}
 			if err != nil {
 				checkErrors[index] = fmt.Errorf("remove server %q: %w", id, err)
@@ -173,28 +179,28 @@ func (c *Client) RemoveFormerServers(ctx context.Context, ids ...cluster.NodeID)
 		return errors.Join(checkErrors...)
 	}
 	for index, id := range ids {
-		calls.Go(func() error { return c.removeFormerServer(ctx, current, id, registrations[index]) })
+		calls.Go(func() error { return m.removeFormerServer(ctx, current, id, registrations[index]) })
 	}
 	return calls.Wait()
 }
 
 // readStoppedRegistration returns ErrMemberLive if server id holds a lease or answers at one of addresses.
-func (c *Client) readStoppedRegistration(ctx context.Context, id cluster.NodeID, addresses []string) (readSet, error) {
-	registration, err := readKeys(ctx, c.commitUnverified, listRegistrationKeys(id)...)
+func (m *machine) readStoppedRegistration(ctx context.Context, id cluster.NodeID, addresses []string) (store.ReadSet, error) {
+	registration, err := store.ReadKeys(ctx, m.etcd.CommitUnverified, store.ListRegistrationKeys(id)...)
 	if err != nil {
 		return nil, err
 	}
-	if getModRevision(registration[leasePrefix+string(id)]) != 0 {
-		return nil, ErrMemberLive
+	if store.GetModRevision(registration[store.LeasePrefix+string(id)]) != 0 {
+		return nil, store.ErrMemberLive
 	}
-	return registration, c.checkProcessStopped(ctx, id, addresses...)
+	return registration, m.node.CheckProcessStopped(ctx, id, addresses...)
 }
 
-func (c *Client) removeFormerServer(ctx context.Context, current round, id cluster.NodeID, registration readSet) error {
+func (m *machine) removeFormerServer(ctx context.Context, current round, id cluster.NodeID, registration store.ReadSet) error {
 	if id == UnknownServers {
-		return c.storeReport(ctx, current, id)
+		return m.storeReport(ctx, current, id)
 	}
-	return c.commitInFence(ctx, current, clientv3.OpTxn(registration.compareUnchanged(), []clientv3.Op{
-		clientv3.OpDelete(memberPrefix + string(id)), clientv3.OpPut(removalPrefix+string(id), ""), clientv3.OpDelete(current.getMissingKey(id)),
+	return m.commitInFence(ctx, current, clientv3.OpTxn(registration.CompareUnchanged(), []clientv3.Op{
+		clientv3.OpDelete(store.MemberPrefix + string(id)), clientv3.OpPut(store.RemovalPrefix+string(id), ""), clientv3.OpDelete(current.getMissingKey(id)),
 	}, nil))
 }

@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"
@@ -15,11 +15,11 @@ import (
 
 func TestHedgesStopWhileAllMembersAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		set := &endpointSet{clients: []*clientv3.Client{{}, {}, {}}, hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+		set := &Conn{endpointSet: &endpointSet{clients: []*clientv3.Client{{}, {}, {}}, hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}}
 		sendRequests := func(requestCount int, latency time.Duration, silent *clientv3.Client) int {
 			var attemptCount atomic.Int32
 			for range requestCount {
-				if _, err := callEtcd(t.Context(), set, func(ctx context.Context, client *clientv3.Client) (bool, error) {
+				if _, err := CallEtcd(t.Context(), set, func(ctx context.Context, client *clientv3.Client) (bool, error) {
 					if attemptCount.Add(1); client == silent {
 						<-ctx.Done()
 					}
@@ -36,8 +36,8 @@ func TestHedgesStopWhileAllMembersAreSlow(t *testing.T) {
 		sendRequests(10, 0, nil)
 		startedAt := time.Now()
 		sendRequests(1, 0, set.clients[set.preferred.Load()])
-		if actual := time.Since(startedAt); actual != minHedgeDelay {
-			t.Errorf("failover after etcd has recovered took %v, expected %v", actual, minHedgeDelay)
+		if actual := time.Since(startedAt); actual != MinHedgeDelay {
+			t.Errorf("failover after etcd has recovered took %v, expected %v", actual, MinHedgeDelay)
 		}
 	})
 }

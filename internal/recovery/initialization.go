@@ -1,4 +1,4 @@
-package metadata
+package recovery
 
 import (
 	"context"
@@ -9,11 +9,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 // initializationKey exists only while InitializeCluster runs.
-const initializationKey = keyRoot + "initialization"
+const initializationKey = store.KeyRoot + "initialization"
 
 var (
 	// ErrUninitialized indicates that etcd has no generation. A node without a position cannot tell
@@ -25,30 +26,30 @@ var (
 
 // InitializeCluster creates the first generation, whose numbers start at 1, in an etcd without any key of
 // Bitlark. It first gives nodes that have a position fencingDelay to fence that etcd.
-func (m *Maintenance) InitializeCluster(ctx context.Context, fencingDelay time.Duration) error {
+func (m *Operator) InitializeCluster(ctx context.Context, fencingDelay time.Duration) error {
 	// An empty etcd is no condition that stays false, because a loss makes it true again. The lease is one:
 	// etcd chooses its ID, and refuses a transaction that names a lease which it has not granted.
-	lease, err := m.client.endpoints.grantLease(ctx, fencingDelay+requestTimeout)
+	lease, err := m.etcd.GrantLease(ctx, fencingDelay+store.RequestTimeout)
 	if err != nil {
 		return err
 	}
-	defer m.client.revokeLease(ctx, lease.ID)
+	defer m.etcd.RevokeLease(ctx, lease.ID)
 	if !timing.SleepFor(ctx, fencingDelay) {
 		return ctx.Err()
 	}
-	isStored, err := m.client.replaceGeneration(ctx, []clientv3.Cmp{compareRevision(keyRoot, 0).WithPrefix()},
-		encodeValue(Generation{ID: rand.Text()}), clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))
+	isStored, err := m.etcd.ReplaceGeneration(ctx, []clientv3.Cmp{store.CompareRevision(store.KeyRoot, 0).WithPrefix()},
+		store.EncodeValue(store.Generation{ID: rand.Text()}), clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))
 	if isStored || err != nil {
 		return err
 	}
-	if _, err := m.readIntactGeneration(ctx); errors.Is(err, ErrHistoryLost) {
-		return fmt.Errorf("%w, and %w", ErrAlreadyInitialized, ErrHistoryLost)
+	if _, err := m.readIntactGeneration(ctx); errors.Is(err, store.ErrHistoryLost) {
+		return fmt.Errorf("%w, and %w", ErrAlreadyInitialized, store.ErrHistoryLost)
 	}
 	return ErrAlreadyInitialized
 }
 
 // EnsureInitialized is InitializeCluster for a cluster in which no node has a position. It accepts an initialized etcd.
-func (m *Maintenance) EnsureInitialized(ctx context.Context) error {
+func (m *Operator) EnsureInitialized(ctx context.Context) error {
 	if err := m.InitializeCluster(ctx, 0); !errors.Is(err, ErrAlreadyInitialized) {
 		return err
 	}
@@ -57,6 +58,6 @@ func (m *Maintenance) EnsureInitialized(ctx context.Context) error {
 
 // GetInitializationChannels returns a channel that is closed once the node has found etcd empty, and one that is
 // closed once it has found a generation or a fence.
-func (c *Client) GetInitializationChannels() (uninitialized, joined <-chan struct{}) {
-	return c.uninitialized, c.joined
+func (m *Participant) GetInitializationChannels() (uninitialized, joined <-chan struct{}) {
+	return m.uninitialized, m.joined
 }

@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"
@@ -24,16 +24,16 @@ type alarmState struct {
 	getResult func() bool
 }
 
-// startAlarmCheck returns a function that waits for a recent check, and reports whether it found the alarm.
+// StartAlarmCheck returns a function that waits for a recent check, and reports whether it found the alarm.
 // A failed check finds none, so that it stops no takeover.
-func (c *Client) startAlarmCheck(ctx context.Context) (isFull func() bool) {
+func (c *Conn) StartAlarmCheck(ctx context.Context) (isFull func() bool) {
 	c.alarm.mu.Lock()
 	defer c.alarm.mu.Unlock()
 	if time.Since(c.alarm.checkedAt) > alarmCheckInterval {
 		c.alarm.checkedAt, c.alarm.getResult = time.Now(), sync.OnceValue(func() bool {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), alarmCheckTimeout)
 			defer cancel()
-			status, err := callEtcd(ctx, c.endpoints, func(ctx context.Context, client *clientv3.Client) (*etcdserverpb.StatusResponse, error) {
+			status, err := CallEtcd(ctx, c, func(ctx context.Context, client *clientv3.Client) (*etcdserverpb.StatusResponse, error) {
 				return etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).Status(ctx, new(etcdserverpb.StatusRequest))
 			})
 			return err == nil && slices.ContainsFunc(status.Errors, func(text string) bool {

@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"

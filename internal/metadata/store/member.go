@@ -1,4 +1,4 @@
-package metadata
+package store
 
 import (
 	"context"
@@ -33,7 +33,7 @@ func (c *connection) listDialOptions(dial func(context.Context, string) (net.Con
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{ // A running node must be back early in the FencingDelay.
 			Backoff:           backoff.Config{BaseDelay: FencingDelay / 10, Multiplier: 1.6, Jitter: 0.2, MaxDelay: FencingDelay / 4},
-			MinConnectTimeout: requestTimeout / 2,
+			MinConnectTimeout: RequestTimeout / 2,
 		}),
 		grpc.WithIdleTimeout(0),
 	}
@@ -51,11 +51,11 @@ func (c *connection) recordAnswer() time.Time {
 
 // holdConnection keeps a member connected until ctx ends, so that its FencingDelay has passed before
 // a takeover needs it. Each new connection causes a check of the history.
-func (c *Client) holdConnection(ctx context.Context, member *clientv3.Client) {
-	for ok := true; ok; ok = timing.SleepFor(ctx, followInterval) {
-		if _, err := member.Get(ctx, generationKey, clientv3.WithCountOnly()); err == nil {
-			c.endpoints.connections[member].recordAnswer()
-			notify.SendSignal(c.checkNeeded)
+func (c *Conn) holdConnection(ctx context.Context, member *clientv3.Client) {
+	for ok := true; ok; ok = timing.SleepFor(ctx, FollowInterval) {
+		if _, err := member.Get(ctx, GenerationKey, clientv3.WithCountOnly()); err == nil {
+			c.connections[member].recordAnswer()
+			notify.SendSignal(c.CheckNeeded)
 			member.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
 		}
 	}
