@@ -182,7 +182,7 @@ func makeSegment(number, previousNumber uint64) *segment.Segment {
 	return &segment.Segment{
 		Info: segment.Info{
 			Number: number, PreviousNumber: previousNumber, Discontinuity: number%2 == 0, DiscontinuityCount: number / 2,
-			Duration: segmentDuration, ContentType: "video/\xff", Size: len(body), Digest: sha256.Sum256(body),
+			Duration: segmentDuration, ContentType: "video/\xff", Size: len(body), Digest: sha256.Sum256(body), Checksum: segment.ComputeChecksum(body, sha256.Sum256(body)),
 		},
 		SavedAt: time.Now(),
 		Body:    body,

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -117,20 +115,22 @@ func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *re
 		DurationNanoseconds: int64(sent.Duration),
 		ContentType:         []byte(sent.ContentType),
 		Digest:              sent.Digest[:],
+		Checksum:            uint32(sent.Checksum),
 		Timeline:            segmentpb.EncodeTimeline(sent.Timeline),
 		ReceiverClockId:     anchor.clockID,
 		SavedAt:             anchor.convertTime(sent.SavedAt),
 	}
 }
 
-// decodeSegment returns false if body does not have the digest in header.
+// decodeSegment returns false if body does not match header.
 func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Time) (*segment.Segment, bool) {
 	decoded := &segment.Segment{Info: decodeInfo(header), SavedAt: h.decodeSaveTime(header, now), Body: body}
-	decoded.Size, decoded.Digest, decoded.PartCount = len(body), sha256.Sum256(body), len(header.Parts)
+	decoded.Size, decoded.Checksum, decoded.PartCount = len(body), segment.Checksum(header.Checksum), len(header.Parts)
+	copy(decoded.Digest[:], header.Digest)
 	for _, part := range header.Parts {
 		decoded.Parts = append(decoded.Parts, decodePart(part))
 	}
-	return decoded, bytes.Equal(decoded.Digest[:], header.Digest)
+	return decoded, segment.IsIntact(body, decoded.Digest, decoded.Checksum)
 }
 
 // decodeInfo omits the fields that follow from the payload.

@@ -27,7 +27,7 @@ type PartInfo struct {
 // no later segment has its number as PreviousNumber.
 type Part struct {
 	PartInfo
-	// Segment has the fields that the first part determines. Its Duration, Size, Digest and PartCount are zero,
+	// Segment has the fields that the first part determines. Its Duration, Size, Digest, Checksum and PartCount are zero,
 	// and the peaks of its Timeline may omit this segment.
 	Segment Info
 	// SavedAt is as in Segment.

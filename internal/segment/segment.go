@@ -38,6 +38,8 @@ type Info struct {
 	Digest             Digest
 	// PartCount is 0 if the segment was uploaded whole.
 	PartCount int `json:",omitzero"`
+	// Checksum is that of the body from which the owner computed Digest, or 0 if it stored none.
+	Checksum Checksum `json:",omitzero"`
 	Timeline
 }
 

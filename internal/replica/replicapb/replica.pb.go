@@ -902,6 +902,7 @@ type Segment struct {
 	// The parts of a whole segment. The payload lacks the first omitted_part_count, which the receiver has.
 	Parts            []*Part `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
 	OmittedPartCount uint32  `protobuf:"varint,14,opt,name=omitted_part_count,json=omittedPartCount,proto3" json:"omitted_part_count,omitempty"`
+	Checksum         uint32  `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1030,6 +1031,13 @@ func (x *Segment) GetParts() []*Part {
 func (x *Segment) GetOmittedPartCount() uint32 {
 	if x != nil {
 		return x.OmittedPartCount
+	}
+	return 0
+}
+
+func (x *Segment) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -1194,7 +1202,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vbitrate_bps\x18\x04 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x1c\n" +
-	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xab\x04\n" +
+	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xc7\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1210,7 +1218,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\btimeline\x18\v \x01(\v2\x19.bitlark.segment.TimelineR\btimeline\x12)\n" +
 	"\x04part\x18\f \x01(\v2\x15.bitlark.replica.PartR\x04part\x12+\n" +
 	"\x05parts\x18\r \x03(\v2\x15.bitlark.replica.PartR\x05parts\x12,\n" +
-	"\x12omitted_part_count\x18\x0e \x01(\rR\x10omittedPartCount\"\xd9\x01\n" +
+	"\x12omitted_part_count\x18\x0e \x01(\rR\x10omittedPartCount\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd9\x01\n" +
 	"\x04Part\x12\x1c\n" +
 	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x121\n" +
