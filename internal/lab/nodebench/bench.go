@@ -4,6 +4,7 @@ package nodebench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,11 +24,12 @@ const minClientCoreCount = 3
 
 // Options configures Run.
 type Options struct {
-	Scenarios         []string      `arg:"" help:"Scenarios to run, such as plain, tls, tls-25g or lookup-1."`
+	Scenarios         []string      `arg:"" help:"Scenarios to run, such as plain, tls, mix or lookup-1."`
 	Server            []string      `required:"" placeholder:"KIND=PATH" help:"A server to measure: bitlark, nginx, varnish, haproxy or mediamtx, and its executable. Repeat it to compare."`
 	CongestionControl string        `default:"cubic" enum:"cubic,bbr" help:"TCP congestion control of the server."`
 	Loopback          bool          `help:"Connect over loopback instead of the veth pair. It flatters every server."`
 	ServerCoreCount   uint8         `help:"Cores of the server, instead of the scenario's count. Raise it if a server is saturated under a cadence."`
+	BurstPackets      uint8         `help:"Packets that the server sends, and a client acknowledges, at once. Default: 8 in mix, otherwise 64 KiB."`
 	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
 	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
 	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`
@@ -46,9 +49,6 @@ type hostInput struct {
 	LoadCommand []string
 }
 
-// supportCoreCount cores run the publishers, the origin servers and etcd.
-const supportCoreCount = 2
-
 // Run executes the benchmark in private namespaces, on the cores that this process may use. It
 // needs root.
 func Run(ctx context.Context, options Options, commands Commands) error {
@@ -59,14 +59,19 @@ func Run(ctx context.Context, options Options, commands Commands) error {
 	if options.Repeats < 1 || options.Duration < segmentDuration {
 		return fmt.Errorf("repeats is %d and duration is %v, expected at least 1 and %v", options.Repeats, options.Duration, segmentDuration)
 	}
+	// The support cores run the publishers, the other servers and etcd.
+	supportCoreCount, serverCoreCount := 2, 0
 	for _, name := range options.Scenarios {
 		selected, err := findScenario(name, int(options.ServerCoreCount))
 		if err != nil {
 			return err
 		}
-		if requiredCount := supportCoreCount + selected.coreCount + minClientCoreCount; len(cores) < requiredCount {
-			return fmt.Errorf("scenario %s needs %d cores, but this process may use %d", name, requiredCount, len(cores))
+		if serverCoreCount = max(serverCoreCount, selected.coreCount); selected.isMix {
+			supportCoreCount = max(mixSupportCoreCount, len(cores)/3)
 		}
+	}
+	if requiredCount := supportCoreCount + serverCoreCount + minClientCoreCount; len(cores) < requiredCount {
+		return fmt.Errorf("scenarios %v need %d cores, but this process may use %d", options.Scenarios, requiredCount, len(cores))
 	}
 	argv := cores[:supportCoreCount].pinCommand(append([]string{"unshare", "--net", "--mount"}, commands.Host...)...)
 	return runStage(ctx, argv, hostInput{options, cores[supportCoreCount:], commands.Load}, os.Stdout)
@@ -110,11 +115,12 @@ func (h *hostInput) runScenario(ctx context.Context, name string) ([]*row, error
 		return nil, err
 	}
 	serverCores, clientCores := h.Cores[:selected.coreCount], h.Cores[selected.coreCount:]
-	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask()); err != nil {
+	burstPackets := cmp.Or(int(h.Options.BurstPackets), selected.burstPackets, unlimitedBurstPackets)
+	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask(), strconv.Itoa(burstPackets)); err != nil {
 		return nil, fmt.Errorf("steer packets: %w", err)
 	}
 	selected.Address, selected.ServerCores = serverAddress, serverCores
-	selected.Warmup, selected.Duration = h.Options.Warmup, h.Options.Duration
+	selected.Warmup, selected.Duration = max(h.Options.Warmup, selected.Warmup), h.Options.Duration
 	var rows []*row
 	for _, server := range h.Options.Server {
 		if kind, _, _ := strings.Cut(server, "="); isSupported(kind, selected) {

@@ -2,6 +2,7 @@ package nodebench
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/host/ports"
 	"bitlark.example/bitlark/internal/lab/nodebench/load"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -22,6 +24,7 @@ const (
 	cadenceLoad = 0.87
 	// unlimitedCapacityMbps lets a closed loop pass through admission and the scheduler without waiting.
 	unlimitedCapacityMbps = 1e7
+	originCapacityMbps    = 25000
 	// maxStartsPerSegment limits the new broadcasts in one segmentDuration, for the sake of etcd.
 	maxStartsPerSegment = 200
 	// registrationDelay lets the added nodes find each other.
@@ -33,14 +36,14 @@ const (
 func (t *trial) runBitlark(ctx context.Context) error {
 	options := devcluster.Options{
 		NoIngress: true,
-		DataDir:   filepath.Join(t.directory, "cluster"), Regions: 2, ServersPerRegion: 1, DirectoriesPerRegion: 1, ServerCapacityMbps: 25000,
+		DataDir:   filepath.Join(t.directory, "cluster"), Regions: 2, ServersPerRegion: 1, DirectoriesPerRegion: 1, ServerCapacityMbps: originCapacityMbps,
 	}
 	return devcluster.RunCluster(ctx, t.executable, options, func(manifest devcluster.Manifest) error {
 		var publishers sync.WaitGroup
 		defer publishers.Wait()
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
-		if err := t.startBroadcasts(ctx, manifest, &publishers, stop); err != nil {
+		if err := t.startBroadcasts(ctx, manifest, broadcasts{manifest.DirectoryURLs, 0, t.StreamCount}, &publishers, stop); err != nil {
 			return err
 		}
 		defer t.stopProcesses()
@@ -61,23 +64,30 @@ func (t *trial) runBitlark(ctx context.Context) error {
 	})
 }
 
+// broadcasts is count streams from firstIndex, which are uploaded to urls.
+type broadcasts struct {
+	urls              []string
+	firstIndex, count int
+}
+
 // startBroadcasts returns once each stream has a segment. A later failure calls stop.
-func (t *trial) startBroadcasts(ctx context.Context, manifest devcluster.Manifest, publishers *sync.WaitGroup, stop context.CancelCauseFunc) error {
-	transport := &http.Transport{MaxIdleConnsPerHost: t.StreamCount}
+func (t *trial) startBroadcasts(ctx context.Context, manifest devcluster.Manifest, started broadcasts, publishers *sync.WaitGroup, stop context.CancelCauseFunc) error {
+	transport := &http.Transport{MaxIdleConnsPerHost: started.count, TLSClientConfig: newTLSConfig()}
 	admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: manifest.DirectoryURLs, Token: manifest.AdminToken, Transport: transport})
 	if err != nil {
 		return err
 	}
 	var firstSegments sync.WaitGroup
-	for index := range t.StreamCount {
+	for offset := range started.count {
+		index := started.firstIndex + offset
 		firstSegments.Add(1)
 		publishers.Go(func() {
 			reportSaved := sync.OnceFunc(firstSegments.Done)
 			defer reportSaved()
 			options := client.PublisherOptions{
-				URLs: manifest.DirectoryURLs, Stream: load.FormatStreamName(index), BitrateBps: t.computeBitrateBps(), Transport: transport,
+				URLs: started.urls, Stream: load.FormatStreamName(index), BitrateBps: t.computeBitrateBps(), Transport: transport,
 			}
-			time.Sleep(segmentDuration * time.Duration(index) / time.Duration(min(t.StreamCount, maxStartsPerSegment)))
+			time.Sleep(segmentDuration * time.Duration(offset) / time.Duration(min(started.count, maxStartsPerSegment)))
 			stop(publishStream(ctx, admin, options, load.NewBody(index, t.SegmentBytes), reportSaved))
 		})
 	}
@@ -113,10 +123,12 @@ func publishStream(ctx context.Context, admin *client.Admin, options client.Publ
 // startEdgeRegion adds one directory node and one server. The scenario decides which is measured.
 func (t *trial) startEdgeRegion(ctx context.Context, manifest devcluster.Manifest) error {
 	capacityMbps := unlimitedCapacityMbps
-	if t.Interval > 0 && t.Protocol != load.ProtocolLookup && t.BurstFactor == 0 {
+	if t.isMix {
+		capacityMbps = originCapacityMbps
+	} else if t.Interval > 0 && t.Protocol != load.ProtocolLookup && t.BurstFactor == 0 {
 		capacityMbps = float64(int64(t.ConnectionCount)*t.computeBitrateBps()) / 1e6 / cadenceLoad
 	}
-	server := buildEdgeCommand(manifest, cluster.RoleServer, "127.0.0.2:7001", "--max-slots-per-address=0",
+	server := buildNodeCommand(manifest, cluster.RoleServer, edgeRegion, 7001, "--max-slots-per-address=0",
 		fmt.Sprintf("--capacity-mbps=%v", capacityMbps), "--data-dir="+filepath.Join(t.directory, "edge-server"))
 	t.ServerID = "edge-server"
 	for _, flag := range server {
@@ -124,7 +136,7 @@ func (t *trial) startEdgeRegion(ctx context.Context, manifest devcluster.Manifes
 			t.SecretFile = path
 		}
 	}
-	directory := buildEdgeCommand(manifest, cluster.RoleDirectory, "127.0.0.2:7002")
+	directory := buildNodeCommand(manifest, cluster.RoleDirectory, edgeRegion, 7002)
 	measured, other := server, directory
 	if t.Protocol == load.ProtocolLookup {
 		measured, other = directory, server
@@ -140,11 +152,23 @@ func (t *trial) startEdgeRegion(ctx context.Context, manifest devcluster.Manifes
 	return t.startMeasured(ctx, append(measured, "--public-url=http://"+serverAddress))
 }
 
-// buildEdgeCommand returns the arguments of a further node of manifest's cluster, without a public address.
-func buildEdgeCommand(manifest devcluster.Manifest, role cluster.Role, peerAddress string, flags ...string) []string {
+// region is a region that a trial adds to its cluster.
+type region struct {
+	name      string
+	longitude int
+}
+
+var edgeRegion = region{"edge", 90}
+
+// newTLSConfig accepts the benchmark's own servers, in their private network namespace.
+func newTLSConfig() *tls.Config { return &tls.Config{InsecureSkipVerify: true} }
+
+// buildNodeCommand returns the arguments of a further node of manifest's cluster, without a public address.
+func buildNodeCommand(manifest devcluster.Manifest, role cluster.Role, location region, peerPort int, flags ...string) []string {
+	peerAddress := ports.FormatLoopbackAddress(peerPort) // On another host, the node would be a new failure domain, and get every backup.
 	template := manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node devcluster.Node) bool { return node.Role == role })].Argv
 	argv := []string{
-		template[0], string(role), "--id=edge-" + string(role), "--region=edge", "--longitude=90",
+		template[0], string(role), fmt.Sprintf("--id=%s-%s", location.name, role), "--region=" + location.name, fmt.Sprintf("--longitude=%d", location.longitude),
 		"--peer-listen=" + peerAddress, "--peer-address=" + peerAddress,
 	}
 	for _, flag := range template {

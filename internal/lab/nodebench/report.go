@@ -31,10 +31,10 @@ func (r *row) formatFigure(format string, getFigure func(load.Result) float64) s
 
 // writeReport prints a Markdown table, and saves every run at path unless that is "".
 func writeReport(output io.Writer, path string, rows []*row) error {
-	fmt.Fprintln(output, "| Scenario | Server | Gbit/s per core | Cycles/s per core | Busy cores | p99 ms | Peak MiB | Gaps |")
-	fmt.Fprintln(output, "|---|---|---|---|---|---|---|---|")
+	fmt.Fprintln(output, "| Scenario | Server | Gbit/s per core | Cycles/s per core | Busy cores | p99 ms | Peak MiB | Gaps | Client packets a cycle |")
+	fmt.Fprintln(output, "|---|---|---|---|---|---|---|---|---|")
 	for _, r := range rows {
-		fmt.Fprintf(output, "| %s | %s | %s | %s | %s | %s | %s | %s |\n", r.Scenario, r.Server,
+		fmt.Fprintf(output, "| %s | %s | %s | %s | %s | %s | %s | %s | %s |\n", r.Scenario, r.Server,
 			r.formatFigure("%.1f", func(run load.Result) float64 {
 				return float64(run.BodyBytes+run.WindowBytes) * 8 / 1e9 / run.Seconds / run.BusyCores
 			}),
@@ -43,6 +43,7 @@ func writeReport(output io.Writer, path string, rows []*row) error {
 			r.formatFigure("%.1f", func(run load.Result) float64 { return run.P99Milliseconds }),
 			r.formatFigure("%.0f", func(run load.Result) float64 { return float64(run.ResidentBytes) / (1 << 20) }),
 			r.formatFigure("%.0f", func(run load.Result) float64 { return float64(run.GapCount) }),
+			r.formatFigure("%.0f", func(run load.Result) float64 { return float64(run.SentPacketCount) / float64(run.CycleCount) }),
 		)
 	}
 	for _, r := range rows {

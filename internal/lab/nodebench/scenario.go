@@ -19,6 +19,10 @@ const (
 type scenario struct {
 	name      string
 	coreCount int
+	// burstPackets is the default of Options.BurstPackets.
+	burstPackets int
+	// isMix gives Bitlark the saves and copies of runMix.
+	isMix bool
 	load.Spec
 }
 
@@ -29,7 +33,7 @@ func listScenarios() []scenario {
 		if spec.SegmentBytes == 0 {
 			spec.SegmentBytes = fullSegmentBytes
 		}
-		scenarios = append(scenarios, scenario{name, coreCount, spec})
+		scenarios = append(scenarios, scenario{name: name, coreCount: coreCount, Spec: spec})
 	}
 	for _, prefix := range []string{"plain", "tls"} {
 		closedLoop := load.Spec{TLS: prefix == "tls", Protocol: load.ProtocolFetch, ConnectionCount: 1000}
@@ -68,7 +72,7 @@ func listScenarios() []scenario {
 		addScenario(fmt.Sprintf("lookup-%d", coreCount), coreCount, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 200 * coreCount})
 	}
 	addScenario("lookup-20k", 1, load.Spec{Protocol: load.ProtocolLookup, ConnectionCount: 1000, Interval: 50 * time.Millisecond})
-	return scenarios
+	return append(scenarios, newMixScenario("mix", mixViewerCount), newMixScenario("mix-300", mixStreamCount))
 }
 
 // findScenario keeps the scenario's own core count if coreCount is 0.

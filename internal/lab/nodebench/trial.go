@@ -34,6 +34,9 @@ type trial struct {
 
 // isSupported reports whether a server of kind can take part in selected.
 func isSupported(kind string, selected scenario) bool {
+	if selected.isMix {
+		return kind == "bitlark"
+	}
 	switch kind {
 	case "varnish":
 		return !selected.TLS && selected.WindowConnectionCount == 0 && selected.Protocol != load.ProtocolLookup
@@ -53,7 +56,9 @@ func (t *trial) runServer(ctx context.Context, kind string) error {
 	if err := t.writeCertificate(); err != nil {
 		return err
 	}
-	if kind == "bitlark" {
+	if kind == "bitlark" && t.isMix {
+		return t.runMix(ctx)
+	} else if kind == "bitlark" {
 		return t.runBitlark(ctx)
 	}
 	return t.runPeer(ctx, kind)

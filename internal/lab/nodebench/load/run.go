@@ -82,6 +82,9 @@ func (r *run) connectClients(ctx context.Context) ([]*client, error) {
 				err = connected.sendFirstRequest(r.spec.Address)
 			}
 			streamIndex := index % r.spec.StreamCount
+			if r.spec.StreamIndexes != nil {
+				streamIndex = r.spec.StreamIndexes[index]
+			}
 			target := &url.URL{Host: r.spec.Address, Path: fmt.Sprintf(r.spec.PathFormat, FormatStreamName(streamIndex))}
 			clients[index] = &client{connection: connected, run: r, streamIndex: streamIndex, target: target}
 			return err
@@ -151,7 +154,7 @@ func (r *run) measurePeriod(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	startedAt := time.Now()
+	startedAt, packetsBefore := time.Now(), countSentPackets()
 	r.takeTotals()
 	var burst BurstResult
 	if r.spec.BurstFactor > 0 {
@@ -163,7 +166,7 @@ func (r *run) measurePeriod(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	result := r.takeTotals()
-	result.Burst = burst
+	result.Burst, result.SentPacketCount = burst, countSentPackets()-packetsBefore
 	result.Seconds = time.Since(startedAt).Seconds()
 	idleAfter, err := readIdleSeconds(r.spec.ServerCores)
 	if err != nil {
@@ -172,6 +175,13 @@ func (r *run) measurePeriod(ctx context.Context) (Result, error) {
 	result.BusyCores = float64(len(r.spec.ServerCores)) - (idleAfter-idleBefore)/result.Seconds
 	result.ResidentBytes, err = readPeakResidentBytes(r.spec.ServerPID)
 	return result, err
+}
+
+// countSentPackets returns 0 in a network namespace without ClientDevice.
+func countSentPackets() int64 {
+	self, _ := procfs.Self() // readIdleSeconds reports a missing /proc.
+	devices, _ := self.NetDev()
+	return int64(devices[ClientDevice].TxPackets)
 }
 
 // readPeakResidentBytes adds up the process group of leaderPID.

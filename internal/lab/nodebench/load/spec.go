@@ -36,6 +36,8 @@ type Spec struct {
 	PathFormat      string
 	ConnectionCount int
 	StreamCount     int
+	// StreamIndexes has the stream of each connection. If it is nil, the connections take the streams in turn.
+	StreamIndexes []int
 	// WindowConnectionCount more clients fetch from the window in a closed loop.
 	WindowConnectionCount int
 	// SegmentBytes is 0 if the server makes the segments. Bodies of one URL must then be equal.
@@ -63,6 +65,8 @@ type Result struct {
 	// WindowBytes is not part of BodyBytes.
 	WindowBytes int64 `json:"window_bytes"`
 	GapCount    int64 `json:"gap_count"`
+	// SentPacketCount is what the clients' side of the veth pair has sent: acknowledgements and requests.
+	SentPacketCount int64 `json:"sent_packet_count"`
 	// P99Milliseconds runs from a cycle's scheduled start, or with ProtocolLive from the start
 	// of the upload, to the last byte.
 	P99Milliseconds float64 `json:"p99_ms"`
@@ -72,6 +76,9 @@ type Result struct {
 	ResidentBytes int64       `json:"resident_bytes"`
 	Burst         BurstResult `json:"burst,omitzero"`
 }
+
+// ClientDevice is the clients' side of the veth pair.
+const ClientDevice = "veth-client"
 
 // stampSize is the prefix of a body that holds its upload time and is not checksummed.
 const stampSize = 8
