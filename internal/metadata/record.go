@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/segment"
 )
 
 // StreamRecord is the durable ownership state of one stream. It changes by compare-and-swap.
@@ -45,7 +44,7 @@ type StreamRecord struct {
 	PreviousJumpQuorum int      `json:"previous_jump_quorum,omitempty"`
 	// ColocatedVoters maps each of Voters and PreviousVoters that is in a holder's failure domain to that holder.
 	ColocatedVoters map[cluster.NodeID]cluster.NodeID `json:"colocated_voters,omitempty"`
-	// Ceiling is the highest reserved segment number. It outlives the broadcast.
+	// Ceiling is the highest reserved position, and so bounds the numbers too. It outlives the broadcast.
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`
 	Live       bool   `json:"live"`
@@ -66,18 +65,20 @@ type StreamRecord struct {
 	// written back may continue that broadcast, so it is added to EndedBroadcasts only by a successor of this record.
 	PresumedEnd uint64        `json:"presumed_end,omitempty"`
 	Playlist    PlaylistState `json:"playlist,omitzero"`
-	// FirstNumber is the first number that Epoch assigns. All lower numbers are closed.
+	// FirstNumber is the first segment that Epoch starts or continues. No lower one changes.
 	FirstNumber uint64 `json:"first_number"`
-	// Tail is the newest segment known to be saved before Epoch. Its Number is 0 if there is none.
+	// PositionOffset is the first position that Epoch assigns, minus FirstNumber.
+	PositionOffset uint64 `json:"position_offset,omitempty"`
+	// Tail is the newest entry known to be saved before Epoch. Its Number is 0 if there is none.
 	Tail SegmentRecord `json:"tail,omitzero"`
-	// ExpiredThrough is a lower bound of the highest number that has left the window.
+	// ExpiredThrough is a lower bound of the highest position that has left the window.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
-	// Ranges are the closed numbers above ExpiredThrough, ascending. A closed number in no range
+	// Ranges are the closed positions above ExpiredThrough, ascending. A closed position in no range
 	// was never used.
 	Ranges []EpochRange `json:"ranges,omitempty"`
 	// FormerHolders are other servers that may store segments of Ranges, most recent first.
 	FormerHolders []cluster.NodeID `json:"former_holders,omitempty"`
-	// FormerLastNumbers has the highest number that each of FormerHolders may store. An earlier release omits it.
+	// FormerLastNumbers has the highest position that each of FormerHolders may store. An earlier release omits it.
 	FormerLastNumbers map[cluster.NodeID]uint64 `json:"former_last_numbers,omitempty"`
 	// FormerLeaseGroups are those of earlier epochs whose holders may still renew a lease.
 	FormerLeaseGroups []LeaseGroup `json:"former_lease_groups,omitempty"`
@@ -85,34 +86,6 @@ type StreamRecord struct {
 	// lease group whose members have all missed it.
 	TakedownEpoch    uint64 `json:"takedown_epoch,omitempty"`
 	TakenDownThrough uint64 `json:"taken_down_through,omitempty"`
-}
-
-// SegmentRecord identifies a numbered segment and the upload that created it.
-type SegmentRecord struct {
-	segment.Info
-	// Epoch is the epoch that assigned Number. An epoch assigns each number at most once.
-	Epoch       uint64
-	BroadcastID string
-	Index       uint64
-	// RequestID identifies the client request that saved the segment.
-	RequestID uint64 `json:",omitempty"`
-}
-
-// EpochRange states that Epoch assigned the numbers First to Last, inclusive.
-type EpochRange struct {
-	Epoch uint64 `json:"epoch"`
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-	// Unresolved is true if Epoch was closed without knowledge of its tail. Each number of the
-	// range may be saved or unused.
-	Unresolved bool `json:"unresolved,omitempty"`
-	// BroadcastID names the broadcast of an unresolved range.
-	BroadcastID string `json:"broadcast_id,omitempty"`
-	// Owner and Backup are the holders of the Epoch of an unresolved range. They determine its observers.
-	Owner  cluster.NodeID `json:"owner,omitempty"`
-	Backup cluster.NodeID `json:"backup,omitempty"`
-	// Witnesses are the holders of Epoch that have not reported their tail of an unresolved range.
-	Witnesses []Holder `json:"witnesses,omitempty"`
 }
 
 // Holder is one process incarnation of a server.
@@ -156,10 +129,13 @@ func (r StreamRecord) GetCheckpoint() Checkpoint {
 	return Checkpoint{Writer: r.Writer, Revision: r.Revision}
 }
 
-// FindRange returns the element of r.Ranges that contains number.
-func (r StreamRecord) FindRange(number uint64) (EpochRange, bool) {
+// GetFirstPosition returns the first position that r.Epoch assigns. All lower positions are closed.
+func (r StreamRecord) GetFirstPosition() uint64 { return r.FirstNumber + r.PositionOffset }
+
+// FindRange returns the element of r.Ranges that contains position.
+func (r StreamRecord) FindRange(position uint64) (EpochRange, bool) {
 	for _, epochRange := range r.Ranges {
-		if epochRange.First <= number && number <= epochRange.Last {
+		if epochRange.First <= position && position <= epochRange.Last {
 			return epochRange, true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // EncodeSegment returns the wire form of record.
 func EncodeSegment(record metadata.SegmentRecord) *Segment {
-	return &Segment{
+	message := &Segment{
 		Epoch:              record.Epoch,
 		Number:             record.Number,
 		PreviousNumber:     record.PreviousNumber,
@@ -26,7 +26,20 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		Index:              record.Index,
 		RequestId:          record.RequestID,
 		Timeline:           segmentpb.EncodeTimeline(record.Timeline),
+		PositionOffset:     record.PositionOffset,
+		EarlierEntryCount:  record.EarlierEntryCount,
+		PartCount:          uint32(record.PartCount),
 	}
+	for _, part := range record.Parts {
+		message.Parts = append(message.Parts, &Part{
+			Rendition: part.Rendition, Index: uint32(part.Index), DurationNanos: int64(part.Duration), Size: int64(part.Size), Digest: part.Digest[:],
+			IsIndependent: part.IsIndependent, IsLast: part.IsLast, RequestId: part.RequestID,
+		})
+	}
+	if open := record.Open; open != nil {
+		message.Open = &OpenSegment{HashState: open.HashState, PreviousSize: int64(open.PreviousSize), PreviousDurationNanos: int64(open.PreviousDuration)}
+	}
+	return message
 }
 
 // DecodeSegment is the inverse of EncodeSegment. A nil message gives a record with Number 0.
@@ -40,12 +53,26 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 			Duration:           time.Duration(message.GetDurationNanos()),
 			ContentType:        message.GetContentType(),
 			Size:               int(message.GetSize()),
+			PartCount:          int(message.GetPartCount()),
 			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
 		},
-		Epoch:       message.GetEpoch(),
-		BroadcastID: message.GetBroadcastId(),
-		Index:       message.GetIndex(),
-		RequestID:   message.GetRequestId(),
+		Epoch:             message.GetEpoch(),
+		BroadcastID:       message.GetBroadcastId(),
+		Index:             message.GetIndex(),
+		RequestID:         message.GetRequestId(),
+		PositionOffset:    message.GetPositionOffset(),
+		EarlierEntryCount: message.GetEarlierEntryCount(),
+	}
+	for _, part := range message.GetParts() {
+		info := segment.PartInfo{
+			Rendition: part.Rendition, Index: int(part.Index), Duration: time.Duration(part.DurationNanos), Size: int(part.Size),
+			IsIndependent: part.IsIndependent, IsLast: part.IsLast,
+		}
+		copy(info.Digest[:], part.Digest)
+		record.Parts = append(record.Parts, metadata.PartRecord{PartInfo: info, RequestID: part.RequestId})
+	}
+	if open := message.GetOpen(); open != nil {
+		record.Open = &metadata.OpenSegment{HashState: open.HashState, PreviousSize: int(open.PreviousSize), PreviousDuration: time.Duration(open.PreviousDurationNanos)}
 	}
 	copy(record.Digest[:], message.GetDigest())
 	return record

@@ -1,6 +1,7 @@
 package logpb
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func TestLogMetadataOfVersion1(t *testing.T) {
 	if err := proto.Unmarshal([]byte(encoded), &stored); err != nil {
 		t.Fatal(err)
 	}
-	if actual := DecodeSegment(stored.Segment); actual != expected || !stored.Saved {
+	if actual := DecodeSegment(stored.Segment); !reflect.DeepEqual(actual, expected) || !stored.Saved {
 		t.Errorf("decoded metadata = %+v with saved %v, expected %+v with saved true", actual, stored.Saved, expected)
 	}
 	if actual := EncodeSegment(expected); !proto.Equal(actual, stored.Segment) {

@@ -77,7 +77,7 @@ func (EpochState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{0}
 }
 
-// Segment describes a numbered segment. Its body travels as the payload of the message.
+// Segment is metadata.SegmentRecord: one entry of a stream's log. Its body travels as the payload of the message.
 type Segment struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -93,6 +93,11 @@ type Segment struct {
 	Index              uint64                 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
 	RequestId          uint64                 `protobuf:"fixed64,12,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Timeline           *segmentpb.Timeline    `protobuf:"bytes,20,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	PositionOffset     uint64                 `protobuf:"varint,21,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
+	EarlierEntryCount  uint64                 `protobuf:"varint,22,opt,name=earlier_entry_count,json=earlierEntryCount,proto3" json:"earlier_entry_count,omitempty"`
+	PartCount          uint32                 `protobuf:"varint,23,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Parts              []*Part                `protobuf:"bytes,24,rep,name=parts,proto3" json:"parts,omitempty"`
+	Open               *OpenSegment           `protobuf:"bytes,25,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -218,6 +223,203 @@ func (x *Segment) GetTimeline() *segmentpb.Timeline {
 	return nil
 }
 
+func (x *Segment) GetPositionOffset() uint64 {
+	if x != nil {
+		return x.PositionOffset
+	}
+	return 0
+}
+
+func (x *Segment) GetEarlierEntryCount() uint64 {
+	if x != nil {
+		return x.EarlierEntryCount
+	}
+	return 0
+}
+
+func (x *Segment) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Segment) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Segment) GetOpen() *OpenSegment {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+// Part is metadata.PartRecord.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rendition     uint32                 `protobuf:"varint,1,opt,name=rendition,proto3" json:"rendition,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	DurationNanos int64                  `protobuf:"varint,3,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
+	Size          int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsIndependent bool                   `protobuf:"varint,6,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
+	IsLast        bool                   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	RequestId     uint64                 `protobuf:"fixed64,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Part) GetRendition() uint32 {
+	if x != nil {
+		return x.Rendition
+	}
+	return 0
+}
+
+func (x *Part) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Part) GetDurationNanos() int64 {
+	if x != nil {
+		return x.DurationNanos
+	}
+	return 0
+}
+
+func (x *Part) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Part) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Part) GetIsIndependent() bool {
+	if x != nil {
+		return x.IsIndependent
+	}
+	return false
+}
+
+func (x *Part) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *Part) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+// OpenSegment is metadata.OpenSegment.
+type OpenSegment struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	HashState             []byte                 `protobuf:"bytes,1,opt,name=hash_state,json=hashState,proto3" json:"hash_state,omitempty"`
+	PreviousSize          int64                  `protobuf:"varint,2,opt,name=previous_size,json=previousSize,proto3" json:"previous_size,omitempty"`
+	PreviousDurationNanos int64                  `protobuf:"varint,3,opt,name=previous_duration_nanos,json=previousDurationNanos,proto3" json:"previous_duration_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *OpenSegment) Reset() {
+	*x = OpenSegment{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSegment) ProtoMessage() {}
+
+func (x *OpenSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSegment.ProtoReflect.Descriptor instead.
+func (*OpenSegment) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OpenSegment) GetHashState() []byte {
+	if x != nil {
+		return x.HashState
+	}
+	return nil
+}
+
+func (x *OpenSegment) GetPreviousSize() int64 {
+	if x != nil {
+		return x.PreviousSize
+	}
+	return 0
+}
+
+func (x *OpenSegment) GetPreviousDurationNanos() int64 {
+	if x != nil {
+		return x.PreviousDurationNanos
+	}
+	return 0
+}
+
 // StoredSegment is the metadata of an entry in the segment log.
 type StoredSegment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -234,7 +436,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +448,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +461,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{1}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredSegment) GetSegment() *Segment {
@@ -302,7 +504,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +516,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +529,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{2}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetWriterId() uint64 {
@@ -385,7 +587,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +599,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +612,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Message) GetStream() string {
@@ -722,7 +924,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +936,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +949,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -788,7 +990,7 @@ type StreamEpoch struct {
 
 func (x *StreamEpoch) Reset() {
 	*x = StreamEpoch{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1002,7 @@ func (x *StreamEpoch) String() string {
 func (*StreamEpoch) ProtoMessage() {}
 
 func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1015,7 @@ func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEpoch.ProtoReflect.Descriptor instead.
 func (*StreamEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamEpoch) GetStream() string {
@@ -843,7 +1045,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1057,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1070,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pong) GetPingBootId() uint64 {
@@ -919,7 +1121,7 @@ type PairVote struct {
 
 func (x *PairVote) Reset() {
 	*x = PairVote{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1133,7 @@ func (x *PairVote) String() string {
 func (*PairVote) ProtoMessage() {}
 
 func (x *PairVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1146,7 @@ func (x *PairVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairVote.ProtoReflect.Descriptor instead.
 func (*PairVote) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PairVote) GetStream() string {
@@ -980,7 +1182,7 @@ type JumpVoteRequest struct {
 
 func (x *JumpVoteRequest) Reset() {
 	*x = JumpVoteRequest{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1194,7 @@ func (x *JumpVoteRequest) String() string {
 func (*JumpVoteRequest) ProtoMessage() {}
 
 func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1207,7 @@ func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JumpVoteRequest.ProtoReflect.Descriptor instead.
 func (*JumpVoteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JumpVoteRequest) GetEpoch() uint64 {
@@ -1035,7 +1237,7 @@ type JumpVote struct {
 
 func (x *JumpVote) Reset() {
 	*x = JumpVote{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1249,7 @@ func (x *JumpVote) String() string {
 func (*JumpVote) ProtoMessage() {}
 
 func (x *JumpVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1262,7 @@ func (x *JumpVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JumpVote.ProtoReflect.Descriptor instead.
 func (*JumpVote) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JumpVote) GetRevision() int64 {
@@ -1082,7 +1284,7 @@ type StreamStatus struct {
 	Stream         string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	State          EpochState             `protobuf:"varint,3,opt,name=state,proto3,enum=bitlark.ingest.EpochState" json:"state,omitempty"`
-	SavedNumber    uint64                 `protobuf:"varint,4,opt,name=saved_number,json=savedNumber,proto3" json:"saved_number,omitempty"`
+	SavedPosition  uint64                 `protobuf:"varint,4,opt,name=saved_position,json=savedPosition,proto3" json:"saved_position,omitempty"`
 	ExpiredThrough uint64                 `protobuf:"varint,5,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	// True if the sender excludes a jump, by its lease or by votes.
 	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
@@ -1097,9 +1299,9 @@ type StreamStatus struct {
 	CopyLossNanos int64 `protobuf:"varint,11,opt,name=copy_loss_nanos,json=copyLossNanos,proto3" json:"copy_loss_nanos,omitempty"`
 	// True if the sender is no holder of the epoch, and its disk or one of its entries of the stream has failed.
 	HasFailedCopy bool `protobuf:"varint,12,opt,name=has_failed_copy,json=hasFailedCopy,proto3" json:"has_failed_copy,omitempty"`
-	// The numbers that the sender lacks, as the first and last number of each ascending range.
+	// The positions that the sender lacks, as the first and last position of each ascending range.
 	MissingRanges []uint64 `protobuf:"varint,13,rep,packed,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	// The same for the numbers that the receiver, and the holders that it has replaced, have all lacked. It fetches those first.
+	// The same for the positions that the receiver, and the holders that it has replaced, have all lacked. It fetches those first.
 	UncopiedRanges []uint64 `protobuf:"varint,14,rep,packed,name=uncopied_ranges,json=uncopiedRanges,proto3" json:"uncopied_ranges,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1107,7 +1309,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1321,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1334,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamStatus) GetStream() string {
@@ -1156,9 +1358,9 @@ func (x *StreamStatus) GetState() EpochState {
 	return EpochState_EPOCH_STATE_UNKNOWN
 }
 
-func (x *StreamStatus) GetSavedNumber() uint64 {
+func (x *StreamStatus) GetSavedPosition() uint64 {
 	if x != nil {
-		return x.SavedNumber
+		return x.SavedPosition
 	}
 	return 0
 }
@@ -1236,7 +1438,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1450,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1463,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetSegment() *Segment {
@@ -1274,14 +1476,14 @@ func (x *Append) GetSegment() *Segment {
 type AppendAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendAck) Reset() {
 	*x = AppendAck{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1495,7 @@ func (x *AppendAck) String() string {
 func (*AppendAck) ProtoMessage() {}
 
 func (x *AppendAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1508,7 @@ func (x *AppendAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendAck.ProtoReflect.Descriptor instead.
 func (*AppendAck) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppendAck) GetEpoch() uint64 {
@@ -1316,9 +1518,9 @@ func (x *AppendAck) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *AppendAck) GetNumber() uint64 {
+func (x *AppendAck) GetPosition() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Position
 	}
 	return 0
 }
@@ -1326,14 +1528,14 @@ func (x *AppendAck) GetNumber() uint64 {
 // Retain restarts the retention of a segment whose upload was acknowledged again.
 type Retain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1547,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,12 +1560,12 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Retain) GetNumber() uint64 {
+func (x *Retain) GetPosition() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Position
 	}
 	return 0
 }
@@ -1381,7 +1583,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1595,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1608,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepare) GetTail() *Segment {
@@ -1437,8 +1639,8 @@ type Prepared struct {
 	// Identifies the sender's in-memory state of the stream.
 	StateId uint64 `protobuf:"fixed64,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The key of the tail that is now durable on the sender.
-	TailEpoch  uint64 `protobuf:"varint,4,opt,name=tail_epoch,json=tailEpoch,proto3" json:"tail_epoch,omitempty"`
-	TailNumber uint64 `protobuf:"varint,5,opt,name=tail_number,json=tailNumber,proto3" json:"tail_number,omitempty"`
+	TailEpoch    uint64 `protobuf:"varint,4,opt,name=tail_epoch,json=tailEpoch,proto3" json:"tail_epoch,omitempty"`
+	TailPosition uint64 `protobuf:"varint,5,opt,name=tail_position,json=tailPosition,proto3" json:"tail_position,omitempty"`
 	// Monotonic time since the start of the sender.
 	SentNanos     int64 `protobuf:"varint,6,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1447,7 +1649,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1661,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1674,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepared) GetRefused() bool {
@@ -1503,9 +1705,9 @@ func (x *Prepared) GetTailEpoch() uint64 {
 	return 0
 }
 
-func (x *Prepared) GetTailNumber() uint64 {
+func (x *Prepared) GetTailPosition() uint64 {
 	if x != nil {
-		return x.TailNumber
+		return x.TailPosition
 	}
 	return 0
 }
@@ -1532,7 +1734,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1746,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1759,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Activate) GetStateId() uint64 {
@@ -1596,14 +1798,14 @@ type TailQuery struct {
 	// True if a jump has closed the epoch.
 	Closed bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The sender stores this entry of the epoch. The report omits the body of an entry up to it.
-	StoredNumber  uint64 `protobuf:"varint,4,opt,name=stored_number,json=storedNumber,proto3" json:"stored_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredPosition uint64 `protobuf:"varint,4,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TailQuery) Reset() {
 	*x = TailQuery{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1817,7 @@ func (x *TailQuery) String() string {
 func (*TailQuery) ProtoMessage() {}
 
 func (x *TailQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1830,7 @@ func (x *TailQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailQuery.ProtoReflect.Descriptor instead.
 func (*TailQuery) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TailQuery) GetEpoch() uint64 {
@@ -1652,9 +1854,9 @@ func (x *TailQuery) GetClosed() bool {
 	return false
 }
 
-func (x *TailQuery) GetStoredNumber() uint64 {
+func (x *TailQuery) GetStoredPosition() uint64 {
 	if x != nil {
-		return x.StoredNumber
+		return x.StoredPosition
 	}
 	return 0
 }
@@ -1680,7 +1882,7 @@ type TailReport struct {
 
 func (x *TailReport) Reset() {
 	*x = TailReport{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1894,7 @@ func (x *TailReport) String() string {
 func (*TailReport) ProtoMessage() {}
 
 func (x *TailReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1907,7 @@ func (x *TailReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
 func (*TailReport) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{18}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TailReport) GetEpoch() uint64 {
@@ -1767,7 +1969,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1981,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1994,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{19}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Assignment) GetSegment() *Segment {
@@ -1812,7 +2014,7 @@ type AssignmentQuery struct {
 
 func (x *AssignmentQuery) Reset() {
 	*x = AssignmentQuery{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2026,7 @@ func (x *AssignmentQuery) String() string {
 func (*AssignmentQuery) ProtoMessage() {}
 
 func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2039,7 @@ func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentQuery.ProtoReflect.Descriptor instead.
 func (*AssignmentQuery) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{20}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AssignmentQuery) GetEpoch() uint64 {
@@ -1849,9 +2051,9 @@ func (x *AssignmentQuery) GetEpoch() uint64 {
 
 // Fetch asks for a copy of one entry, for repair.
 type Fetch struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The rate at which the sender needs all of its repairs from the receiver.
 	NeededBps int64 `protobuf:"varint,10,opt,name=needed_bps,json=neededBps,proto3" json:"needed_bps,omitempty"`
 	// The repair connection for the answer. A sender that has only one leaves it 0.
@@ -1864,7 +2066,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2078,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2091,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{21}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -1899,9 +2101,9 @@ func (x *Fetch) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Fetch) GetNumber() uint64 {
+func (x *Fetch) GetPosition() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Position
 	}
 	return 0
 }
@@ -1928,8 +2130,8 @@ func (x *Fetch) GetRequiredBps() int64 {
 }
 
 type Fetched struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Unset if the sender lacks the entry.
 	Segment        *Segment `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	AgeNanos       int64    `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
@@ -1938,7 +2140,7 @@ type Fetched struct {
 	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	// That of the Fetch.
 	ConnectionIndex uint32 `protobuf:"varint,6,opt,name=connection_index,json=connectionIndex,proto3" json:"connection_index,omitempty"`
-	// The highest number that the sender, as a holder, knew to have expired.
+	// The highest position that the sender, as a holder, knew to have expired.
 	ExpiredThrough uint64 `protobuf:"varint,7,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1946,7 +2148,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2160,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,12 +2173,12 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{22}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *Fetched) GetNumber() uint64 {
+func (x *Fetched) GetPosition() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Position
 	}
 	return 0
 }
@@ -2036,7 +2238,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2250,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2263,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{23}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseRequest) GetBootId() uint64 {
@@ -2097,7 +2299,7 @@ type LeaseAnswer struct {
 
 func (x *LeaseAnswer) Reset() {
 	*x = LeaseAnswer{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2311,7 @@ func (x *LeaseAnswer) String() string {
 func (*LeaseAnswer) ProtoMessage() {}
 
 func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2324,7 @@ func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAnswer.ProtoReflect.Descriptor instead.
 func (*LeaseAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseAnswer) GetRequest() *LeaseRequest {
@@ -2150,7 +2352,7 @@ var File_internal_streamlog_logpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xbc\x03\n" +
+	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\x91\x05\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -2166,7 +2368,28 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\f \x01(\x06R\trequestId\x125\n" +
-	"\btimeline\x18\x14 \x01(\v2\x19.bitlark.segment.TimelineR\btimeline\"\xb7\x01\n" +
+	"\btimeline\x18\x14 \x01(\v2\x19.bitlark.segment.TimelineR\btimeline\x12'\n" +
+	"\x0fposition_offset\x18\x15 \x01(\x04R\x0epositionOffset\x12.\n" +
+	"\x13earlier_entry_count\x18\x16 \x01(\x04R\x11earlierEntryCount\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x17 \x01(\rR\tpartCount\x12*\n" +
+	"\x05parts\x18\x18 \x03(\v2\x14.bitlark.ingest.PartR\x05parts\x12/\n" +
+	"\x04open\x18\x19 \x01(\v2\x1b.bitlark.ingest.OpenSegmentR\x04open\"\xec\x01\n" +
+	"\x04Part\x12\x1c\n" +
+	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
+	"\x0eduration_nanos\x18\x03 \x01(\x03R\rdurationNanos\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\x12%\n" +
+	"\x0eis_independent\x18\x06 \x01(\bR\risIndependent\x12\x17\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\b \x01(\x06R\trequestId\"\x89\x01\n" +
+	"\vOpenSegment\x12\x1d\n" +
+	"\n" +
+	"hash_state\x18\x01 \x01(\fR\thashState\x12#\n" +
+	"\rprevious_size\x18\x02 \x01(\x03R\fpreviousSize\x126\n" +
+	"\x17previous_duration_nanos\x18\x03 \x01(\x03R\x15previousDurationNanos\"\xb7\x01\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\x12:\n" +
@@ -2233,12 +2456,12 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
 	"\bJumpVote\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xde\x03\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe2\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1a.bitlark.ingest.EpochStateR\x05state\x12!\n" +
-	"\fsaved_number\x18\x04 \x01(\x04R\vsavedNumber\x12'\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1a.bitlark.ingest.EpochStateR\x05state\x12%\n" +
+	"\x0esaved_position\x18\x04 \x01(\x04R\rsavedPosition\x12'\n" +
 	"\x0fexpired_through\x18\x05 \x01(\x04R\x0eexpiredThrough\x12\x1a\n" +
 	"\bverified\x18\x06 \x01(\bR\bverified\x12'\n" +
 	"\x0fneeds_successor\x18\a \x01(\bR\x0eneedsSuccessor\x12\x1a\n" +
@@ -2250,24 +2473,23 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\x0emissing_ranges\x18\r \x03(\x04R\rmissingRanges\x12'\n" +
 	"\x0funcopied_ranges\x18\x0e \x03(\x04R\x0euncopiedRanges\";\n" +
 	"\x06Append\x121\n" +
-	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"9\n" +
+	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"=\n" +
 	"\tAppendAck\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\" \n" +
-	"\x06Retain\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\"r\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"$\n" +
+	"\x06Retain\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"r\n" +
 	"\aPrepare\x12+\n" +
 	"\x04tail\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\x04tail\x12$\n" +
 	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb7\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbb\x01\n" +
 	"\bPrepared\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x06R\astateId\x12\x1d\n" +
 	"\n" +
-	"tail_epoch\x18\x04 \x01(\x04R\ttailEpoch\x12\x1f\n" +
-	"\vtail_number\x18\x05 \x01(\x04R\n" +
-	"tailNumber\x12\x1d\n" +
+	"tail_epoch\x18\x04 \x01(\x04R\ttailEpoch\x12#\n" +
+	"\rtail_position\x18\x05 \x01(\x04R\ftailPosition\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x06 \x01(\x03R\tsentNanos\"\x89\x01\n" +
 	"\bActivate\x12\x19\n" +
@@ -2275,12 +2497,12 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
 	"recordJson\x12%\n" +
-	"\x0eprepared_nanos\x18\x04 \x01(\x03R\rpreparedNanos\"\x84\x01\n" +
+	"\x0eprepared_nanos\x18\x04 \x01(\x03R\rpreparedNanos\"\x88\x01\n" +
 	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
-	"\x06closed\x18\x03 \x01(\bR\x06closed\x12#\n" +
-	"\rstored_number\x18\x04 \x01(\x04R\fstoredNumber\"\xe8\x01\n" +
+	"\x06closed\x18\x03 \x01(\bR\x06closed\x12'\n" +
+	"\x0fstored_position\x18\x04 \x01(\x04R\x0estoredPosition\"\xe8\x01\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2296,17 +2518,17 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"Assignment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +
 	"\x0fAssignmentQuery\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa2\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa6\x01\n" +
 	"\x05Fetch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"needed_bps\x18\n" +
 	" \x01(\x03R\tneededBps\x12)\n" +
 	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\x12!\n" +
-	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"\x82\x02\n" +
-	"\aFetched\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x121\n" +
+	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"\x86\x02\n" +
+	"\aFetched\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12'\n" +
 	"\x0fremaining_nanos\x18\x04 \x01(\x03R\x0eremainingNanos\x12\x12\n" +
@@ -2345,78 +2567,82 @@ func file_internal_streamlog_logpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(EpochState)(0),            // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),            // 1: bitlark.ingest.Segment
-	(*StoredSegment)(nil),      // 2: bitlark.ingest.StoredSegment
-	(*Checkpoint)(nil),         // 3: bitlark.ingest.Checkpoint
-	(*Message)(nil),            // 4: bitlark.ingest.Message
-	(*Ping)(nil),               // 5: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),        // 6: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),               // 7: bitlark.ingest.Pong
-	(*PairVote)(nil),           // 8: bitlark.ingest.PairVote
-	(*JumpVoteRequest)(nil),    // 9: bitlark.ingest.JumpVoteRequest
-	(*JumpVote)(nil),           // 10: bitlark.ingest.JumpVote
-	(*StreamStatus)(nil),       // 11: bitlark.ingest.StreamStatus
-	(*Append)(nil),             // 12: bitlark.ingest.Append
-	(*AppendAck)(nil),          // 13: bitlark.ingest.AppendAck
-	(*Retain)(nil),             // 14: bitlark.ingest.Retain
-	(*Prepare)(nil),            // 15: bitlark.ingest.Prepare
-	(*Prepared)(nil),           // 16: bitlark.ingest.Prepared
-	(*Activate)(nil),           // 17: bitlark.ingest.Activate
-	(*TailQuery)(nil),          // 18: bitlark.ingest.TailQuery
-	(*TailReport)(nil),         // 19: bitlark.ingest.TailReport
-	(*Assignment)(nil),         // 20: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil),    // 21: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),              // 22: bitlark.ingest.Fetch
-	(*Fetched)(nil),            // 23: bitlark.ingest.Fetched
-	(*LeaseRequest)(nil),       // 24: bitlark.ingest.LeaseRequest
-	(*LeaseAnswer)(nil),        // 25: bitlark.ingest.LeaseAnswer
-	nil,                        // 26: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*segmentpb.Timeline)(nil), // 27: bitlark.segment.Timeline
-	(*accesspb.Policy)(nil),    // 28: bitlark.access.Policy
+	(*Part)(nil),               // 2: bitlark.ingest.Part
+	(*OpenSegment)(nil),        // 3: bitlark.ingest.OpenSegment
+	(*StoredSegment)(nil),      // 4: bitlark.ingest.StoredSegment
+	(*Checkpoint)(nil),         // 5: bitlark.ingest.Checkpoint
+	(*Message)(nil),            // 6: bitlark.ingest.Message
+	(*Ping)(nil),               // 7: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),        // 8: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),               // 9: bitlark.ingest.Pong
+	(*PairVote)(nil),           // 10: bitlark.ingest.PairVote
+	(*JumpVoteRequest)(nil),    // 11: bitlark.ingest.JumpVoteRequest
+	(*JumpVote)(nil),           // 12: bitlark.ingest.JumpVote
+	(*StreamStatus)(nil),       // 13: bitlark.ingest.StreamStatus
+	(*Append)(nil),             // 14: bitlark.ingest.Append
+	(*AppendAck)(nil),          // 15: bitlark.ingest.AppendAck
+	(*Retain)(nil),             // 16: bitlark.ingest.Retain
+	(*Prepare)(nil),            // 17: bitlark.ingest.Prepare
+	(*Prepared)(nil),           // 18: bitlark.ingest.Prepared
+	(*Activate)(nil),           // 19: bitlark.ingest.Activate
+	(*TailQuery)(nil),          // 20: bitlark.ingest.TailQuery
+	(*TailReport)(nil),         // 21: bitlark.ingest.TailReport
+	(*Assignment)(nil),         // 22: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil),    // 23: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),              // 24: bitlark.ingest.Fetch
+	(*Fetched)(nil),            // 25: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),       // 26: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),        // 27: bitlark.ingest.LeaseAnswer
+	nil,                        // 28: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil), // 29: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),    // 30: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
-	27, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
-	1,  // 1: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
-	3,  // 2: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
-	5,  // 3: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
-	7,  // 4: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
-	12, // 5: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
-	13, // 6: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
-	14, // 7: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
-	15, // 8: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
-	16, // 9: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
-	17, // 10: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	18, // 11: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
-	19, // 12: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	22, // 13: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	23, // 14: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	20, // 15: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
-	21, // 16: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	9,  // 17: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
-	10, // 18: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
-	24, // 19: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
-	25, // 20: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
-	6,  // 21: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	6,  // 22: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
-	11, // 23: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	8,  // 24: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
-	0,  // 25: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 26: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 27: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 28: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 29: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 30: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	24, // 31: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
-	26, // 32: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
-	28, // 33: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	29, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
+	2,  // 1: bitlark.ingest.Segment.parts:type_name -> bitlark.ingest.Part
+	3,  // 2: bitlark.ingest.Segment.open:type_name -> bitlark.ingest.OpenSegment
+	1,  // 3: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
+	5,  // 4: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
+	7,  // 5: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
+	9,  // 6: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
+	14, // 7: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
+	15, // 8: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
+	16, // 9: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
+	17, // 10: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
+	18, // 11: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
+	19, // 12: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
+	20, // 13: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	21, // 14: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
+	24, // 15: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	25, // 16: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	22, // 17: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	23, // 18: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	11, // 19: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
+	12, // 20: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
+	26, // 21: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
+	27, // 22: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
+	8,  // 23: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	8,  // 24: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	13, // 25: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	10, // 26: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 27: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 28: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 29: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 30: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 31: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	1,  // 32: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	26, // 33: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	28, // 34: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	30, // 35: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_streamlog_logpb_messages_proto_init() }
@@ -2424,7 +2650,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 	if File_internal_streamlog_logpb_messages_proto != nil {
 		return
 	}
-	file_internal_streamlog_logpb_messages_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_streamlog_logpb_messages_proto_msgTypes[5].OneofWrappers = []any{
 		(*Message_Ping)(nil),
 		(*Message_Pong)(nil),
 		(*Message_Append)(nil),
@@ -2450,7 +2676,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_messages_proto_rawDesc), len(file_internal_streamlog_logpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,9 +22,9 @@ const (
 	assignmentLifetime = 2 * Retention
 )
 
-// assignment is the newest number of one epoch that an observer knows, with the upload that it
-// was assigned to. That upload may be unsaved, but the number can have no other content, and all
-// lower numbers of the epoch are saved.
+// assignment is the newest position of one epoch that an observer knows, with the upload that it
+// was assigned to. That upload may be unsaved, but the position can have no other content, and all
+// lower positions of the epoch are saved.
 type assignment struct {
 	metadata.SegmentRecord
 	expiresAt time.Time
@@ -74,13 +74,14 @@ func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster
 }
 
 // announceAssignment sends record to the observers. No save waits for them.
-func (s *stream) announceAssignment(record metadata.SegmentRecord) {
-	if roster := s.node.membership.GetRoster(); roster != s.observers.roster {
-		ids := append(s.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
+func (a *appender) announceAssignment(record metadata.SegmentRecord) {
+	s := a.stream
+	if roster := s.node.membership.GetRoster(); roster != a.observers.roster {
+		ids := append(a.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
 		slices.Sort(ids)
-		s.observers = observerCache{roster, slices.Compact(ids)}
+		a.observers = observerCache{roster, slices.Compact(ids)}
 	}
-	for _, id := range s.observers.ids {
+	for _, id := range a.observers.ids {
 		s.node.sendAssignment(id, s.name, record)
 	}
 }
@@ -93,7 +94,7 @@ func (n *Node) sendAssignment(to cluster.NodeID, stream string, record metadata.
 // handleAssignment records the announcement of an owner, or an observer's answer to a query.
 func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
 	known := n.assignments[stream]
-	if record.Number <= n.getAssignment(stream, record.Epoch).Number || (known == nil && len(n.assignments) >= maxObservedStreams) {
+	if record.GetPosition() <= n.getAssignment(stream, record.Epoch).GetPosition() || (known == nil && len(n.assignments) >= maxObservedStreams) {
 		return
 	}
 	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == record.Epoch })
@@ -102,14 +103,14 @@ func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
 }
 
 // queryObservers asks for the newest assignment of the epoch of the unresolved range r.
-func (s *stream) queryObservers(r metadata.EpochRange) {
-	for _, id := range listObservers(s.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
-		s.sendMessage(id, &logpb.Message{Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}}}, nil)
+func (rc *recoverer) queryObservers(r metadata.EpochRange) {
+	for _, id := range listObservers(rc.stream.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
+		rc.stream.sendMessage(id, &logpb.Message{Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}}}, nil)
 	}
 }
 
 func (n *Node) handleAssignmentQuery(from cluster.NodeID, stream string, query *logpb.AssignmentQuery) {
-	if known := n.getAssignment(stream, query.Epoch); known.Number > 0 {
+	if known := n.getAssignment(stream, query.Epoch); known.GetPosition() > 0 {
 		n.sendAssignment(from, stream, known)
 	}
 }

@@ -16,28 +16,30 @@ type bitrateChange struct {
 }
 
 // getBitrate returns the declared bitrate of the broadcast of request, or the one with which request starts it.
-func (s *stream) getBitrate(request *Request) int64 {
+func (q *requestQueue) getBitrate(request *Request) int64 {
+	s := q.stream
 	// An open request keeps the stream's bitrate, because a higher one would admit the waiting viewers again.
 	if request.Open || request.BroadcastID == s.record.BroadcastID {
-		return cmp.Or(s.bitrateChange.bitrateBps, s.record.BitrateBps, s.node.maxBitrateBps)
+		return cmp.Or(q.bitrateChange.bitrateBps, s.record.BitrateBps, s.node.maxBitrateBps)
 	}
 	return cmp.Or(request.BitrateBps, s.node.maxBitrateBps)
 }
 
 // awaitBitrateChange requests the change that upload declares, if any, and reports whether upload must wait for it.
 // The first segment of a broadcast sets the bitrate, and a later one can only raise it.
-func (s *stream) awaitBitrateChange(upload *Request) bool {
+func (q *requestQueue) awaitBitrateChange(upload *Request) bool {
+	s := q.stream
 	if upload.BroadcastID != s.record.BroadcastID {
 		return false
 	}
-	now, change := s.node.now, &s.bitrateChange
+	now, change := s.node.now, &q.bitrateChange
 	currentBps := cmp.Or(change.bitrateBps, s.record.BitrateBps)
 	declaredBps := max(upload.BitrateBps, currentBps)
 	if s.record.HasHeartbeats && s.tail.BroadcastID != upload.BroadcastID {
 		declaredBps = cmp.Or(upload.BitrateBps, s.node.maxBitrateBps)
 	}
 	// A change counts as a broadcast start, and leaves half of the burst to real starts.
-	if s.record.AwaitsSegment || (declaredBps != currentBps && s.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
+	if s.record.AwaitsSegment || (declaredBps != currentBps && q.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
 		*change = bitrateChange{declaredBps, cmp.Or(change.requestedAt, now)}
 	}
 	return s.record.AwaitsSegment || (change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay)

@@ -13,22 +13,24 @@ const (
 	restartDelay = 5 * time.Second
 )
 
-// updateReturnDeadline sets s.returnDeadline while this server holds an end that is not final. A restart of the
+// updateReturnDeadline sets s.activity.returnDeadline while this server holds an end that is not final. A restart of the
 // process starts the delay again, because no broadcaster could return meanwhile.
-func (s *stream) updateReturnDeadline() {
+func (b *broadcastActivity) updateReturnDeadline() {
+	s := b.stream
 	if s.role == roleNone || s.record.Live || s.tail.Number <= s.record.Playlist.FinalNumber {
-		s.returnDeadline = time.Time{}
-	} else if s.returnDeadline.IsZero() {
+		b.returnDeadline = time.Time{}
+	} else if b.returnDeadline.IsZero() {
 		savedAt := s.node.now
-		if last := s.window.byNumber[s.tail.Number]; last != nil && !last.restored {
+		if last := s.window.byPosition[s.tail.Number]; last != nil && !last.restored {
 			savedAt = last.savedAt
 		}
-		s.returnDeadline = timing.GetLater(savedAt.Add(returnDelay), s.node.now.Add(restartDelay))
+		b.returnDeadline = timing.GetLater(savedAt.Add(returnDelay), s.node.now.Add(restartDelay))
 	}
 }
 
 // isFinalEndDue reports whether the owner must make the end final. That takes a new epoch, whose seal orders every
 // proof of the owner without the final end before those with it. A queued request may start a broadcast instead.
-func (s *stream) isFinalEndDue() bool {
-	return s.role == roleOwner && len(s.requests) == 0 && !s.returnDeadline.IsZero() && !s.node.now.Before(s.returnDeadline)
+func (b *broadcastActivity) isFinalEndDue() bool {
+	s := b.stream
+	return s.role == roleOwner && len(s.requests.queued) == 0 && !b.returnDeadline.IsZero() && !s.node.now.Before(b.returnDeadline)
 }

@@ -22,8 +22,8 @@ type copyLoss struct {
 
 	// formerPartner had the whole window at partnerLacksSince.
 	formerPartner metadata.Holder
-	// uncopiedRanges has the numbers that every partner since partnerLacksSince has lacked. It is nil until one reports.
-	uncopiedRanges numberRanges
+	// uncopiedRanges has the positions that every partner since partnerLacksSince has lacked. It is nil until one reports.
+	uncopiedRanges positionRanges
 	// spareAt is the send time of the newest ping that found formerPartner running with an intact copy.
 	spareAt time.Time
 	// The fields below describe the partner at the last call of trackPartner.
@@ -42,9 +42,10 @@ func (l *copyLoss) getSelfLacksSince() time.Time {
 func (l *copyLoss) hasDeadline() bool { return !l.getSelfLacksSince().IsZero() }
 
 // trackPartner dates the loss of a copy when the partner of a holder changes.
-func (s *stream) trackPartner() {
-	loss := &s.repair.loss
-	if s.getPartner() == loss.partner && !s.hasPartnerFailed() {
+func (r *repair) trackPartner() {
+	s := r.stream
+	loss := &r.loss
+	if s.getPartner() == loss.partner && !s.detector.hasPartnerFailed() {
 		loss.lostPartner = metadata.Holder{}
 	} else if loss.partner != loss.lostPartner {
 		loss.lostPartner, loss.needsScrub = loss.partner, true
@@ -55,11 +56,11 @@ func (s *stream) trackPartner() {
 		}
 		loss.partner, loss.inheritedSince = partner, loss.getSelfLacksSince()
 	}
-	if s.repair.countMissing() == 0 {
+	if r.countMissing() == 0 {
 		loss.inheritedSince = time.Time{}
 	}
-	loss.partnerHeardAt = timing.GetEarlier(s.silentSince, s.node.now)
-	if s.hasSpareCopy() {
+	loss.partnerHeardAt = timing.GetEarlier(s.detector.silentSince, s.node.now)
+	if r.hasSpareCopy() {
 		loss.partnerLacksSince = timing.GetLater(loss.partnerLacksSince, loss.spareAt)
 	}
 }
@@ -77,47 +78,48 @@ func (n *Node) TakeStreamsToScrub() (names []string) {
 
 // hasSpareCopy reports whether the former partner still has the window, whatever has replaced it. While this holder
 // lacks segments too, that copy may be the only one.
-func (s *stream) hasSpareCopy() bool {
-	loss := &s.repair.loss
-	return loss.formerPartner.ID != "" && s.repair.countFetchable() == 0 && s.node.now.Sub(loss.spareAt) <= confirmationLifetime
+func (r *repair) hasSpareCopy() bool {
+	loss := &r.loss
+	return loss.formerPartner.ID != "" && r.countFetchable() == 0 && r.stream.node.now.Sub(loss.spareAt) <= confirmationLifetime
 }
 
 // hasFailedCopy returns StreamStatus.HasFailedCopy for a server that is no holder.
-func (s *stream) hasFailedCopy() bool {
-	for _, stored := range s.window.byNumber {
+func (w *window) hasFailedCopy() bool {
+	for _, stored := range w.byPosition {
 		if !stored.isIntact() {
 			return true
 		}
 	}
-	return !s.node.disk.isHealthy(s.node.now)
+	return !w.stream.node.disk.isHealthy(w.stream.node.now)
 }
 
 // handleFormerStatus handles the answer of a server other than the partner.
-func (s *stream) handleFormerStatus(sender metadata.Holder, status *logpb.StreamStatus, sentAt time.Time) {
-	if loss := &s.repair.loss; sender == loss.formerPartner && !status.HasFailedCopy {
+func (r *repair) handleFormerStatus(sender metadata.Holder, status *logpb.StreamStatus, sentAt time.Time) {
+	if loss := &r.loss; sender == loss.formerPartner && !status.HasFailedCopy {
 		loss.spareAt = timing.GetLater(loss.spareAt, sentAt)
 	}
 }
 
 // describeRepair fills the fields of status that handleRepairStatus reads.
-func (s *stream) describeRepair(status *logpb.StreamStatus) {
-	status.IsRepairing = s.repair.countFetchable() > 0
-	status.MissingRanges, status.UncopiedRanges = newNumberRanges(s.repair.listNumbers()), s.repair.loss.uncopiedRanges
-	since := s.repair.loss.partnerLacksSince
+func (r *repair) describeRepair(status *logpb.StreamStatus) {
+	status.IsRepairing = r.countFetchable() > 0
+	status.MissingRanges, status.UncopiedRanges = newPositionRanges(r.listPositions()), r.loss.uncopiedRanges
+	since := r.loss.partnerLacksSince
 	if status.IsRepairing {
-		since = timing.GetEarlierNonzero(since, s.repair.loss.inheritedSince)
+		since = timing.GetEarlierNonzero(since, r.loss.inheritedSince)
 	}
-	if !since.IsZero() && !s.hasSpareCopy() {
-		status.CopyLossNanos = max(int64(s.node.now.Sub(since)), 1)
+	if !since.IsZero() && !r.hasSpareCopy() {
+		status.CopyLossNanos = max(int64(r.stream.node.now.Sub(since)), 1)
 	}
 }
 
 // handleRepairStatus precedes the update of confirmedAt.
-func (s *stream) handleRepairStatus(status *logpb.StreamStatus) {
-	loss := &s.repair.loss
-	if s.confirmedAt.IsZero() {
-		s.repair.urgentRanges = status.UncopiedRanges
-		slices.SortFunc(s.repair.queue, s.repair.compareKeys)
+func (r *repair) handleRepairStatus(status *logpb.StreamStatus) {
+	s := r.stream
+	loss := &r.loss
+	if s.detector.confirmedAt.IsZero() {
+		r.urgentRanges = status.UncopiedRanges
+		slices.SortFunc(r.queue, r.compareKeys)
 	}
 	loss.uncopiedRanges = loss.uncopiedRanges.intersectRanges(status.MissingRanges)
 	if !status.IsRepairing {

@@ -55,26 +55,27 @@ func (d *diskHealth) recordFailure(now time.Time, cause error) {
 }
 
 // storeEntry starts the write of added, unless the window has an entry with its key that needs no body.
-func (s *stream) storeEntry(added *entry, body []byte) {
-	switch existing := s.window.entries[added.getKey()]; {
+func (w *window) storeEntry(added *entry, body []byte) {
+	switch existing := w.entries[added.getKey()]; {
 	case !existing.needsBody():
 		return
 	case existing != nil:
 		added = existing
 	default:
-		s.window.addEntry(added)
+		w.addEntry(added)
 	}
 	added.isWriting = true
-	s.writeEntry(s.getLogKey(added.getKey()), added, body)
+	w.writeEntry(w.getLogKey(added.getKey()), added, body)
 }
 
-func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
+func (w *window) writeEntry(key segmentlog.Key, added *entry, body []byte) {
+	s := w.stream
 	header, err := proto.Marshal(&logpb.StoredSegment{
 		Segment: logpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint()),
 		HolderEpoch: max(added.holderEpoch, s.record.Epoch),
 	})
 	if err != nil {
-		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.Number, s.name, err))
+		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.GetPosition(), s.name, err))
 	}
 	s.node.disk.writes[key] = s.node.now
 	s.node.disk.faults.latestBodyBytes = cmp.Or(len(body), s.node.disk.faults.latestBodyBytes)
@@ -85,15 +86,15 @@ func (s *stream) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	n.beginEvent(now)
 	s := n.streamsByName[key.Stream]
-	if key.Epoch == receiptEpoch || s.pending != nil && s.pending.Number == key.Number {
-		s.appendLag.writeTime += now.Sub(n.disk.writes[key])
+	if key.Epoch == receiptEpoch || s.appender.pending != nil && s.appender.pending.GetPosition() == key.Number {
+		s.appender.appendLag.writeTime += now.Sub(n.disk.writes[key])
 	}
 	delete(n.disk.writes, key)
 	if err != nil {
 		n.disk.recordFailure(now, err)
 	}
 	if key.Epoch == receiptEpoch {
-		s.handleReceiptResult(key, err)
+		s.appender.handleReceiptResult(key, err)
 		n.endEvent(s)
 		return
 	}
@@ -102,13 +103,13 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 		written.readFailure, written.isUnsynced = readFailureNone, false
 		s.window.markDurable(written)
 	} else {
-		s.replaceEntry(written)
+		s.window.replaceEntry(written)
 	}
 	if written.durable {
-		s.reconcileEntry(written)
+		s.window.reconcileEntry(written)
 	} else {
-		delete(n.retainedEntries, streamNumber{s.name, written.Number})
-		s.deleteEntry(written)
+		delete(n.retainedEntries, streamPosition{s.name, written.GetPosition()})
+		s.window.deleteEntry(written)
 	}
 	n.endEvent(s)
 }
@@ -150,7 +151,7 @@ func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure
 	n.beginEvent(now)
 	s := n.streamsByName[key.Stream]
 	if s == nil || !s.window.isDurable(entryKey{key.Epoch, key.Number}) {
-		if retained := n.retainedEntries[streamNumber{key.Stream, key.Number}]; retained != nil && retained.durable && retained.Epoch == key.Epoch {
+		if retained := n.retainedEntries[streamPosition{key.Stream, key.Number}]; retained != nil && retained.durable && retained.Epoch == key.Epoch {
 			retained.readFailure = failure // Another server then sends its copy.
 		}
 		return
@@ -160,28 +161,30 @@ func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure
 		return
 	}
 	if read.readFailure == readFailureNone {
-		s.replaceEntry(read)
+		s.window.replaceEntry(read)
 	}
 	read.readFailure = failure
 	n.endEvent(s)
 }
 
 // replaceEntry makes a holder fetch an entry that no longer counts as a copy.
-func (s *stream) replaceEntry(lost *entry) {
+func (w *window) replaceEntry(lost *entry) {
+	s := w.stream
 	s.repair.outdated = true
-	// The entry may reappear after a restart, so this epoch must not assign its number again.
-	if s.pending != nil && s.pending.getKey() == lost.getKey() {
+	// The entry may reappear after a restart, so this epoch must not assign its position again.
+	if s.appender.pending != nil && s.appender.pending.getKey() == lost.getKey() {
 		s.sealEpoch(ReasonHandover)
 	}
 }
 
-func (s *stream) deleteEntry(deleted *entry) {
-	s.window.removeEntry(deleted)
-	if s.node.retainedEntries[streamNumber{s.name, deleted.Number}] != deleted {
+func (w *window) deleteEntry(deleted *entry) {
+	s := w.stream
+	w.removeEntry(deleted)
+	if s.node.retainedEntries[streamPosition{s.name, deleted.GetPosition()}] != deleted {
 		s.node.deleteFromLog(s.name, deleted)
 	}
 }
 
-func (s *stream) getLogKey(key entryKey) segmentlog.Key {
-	return segmentlog.Key{Stream: s.name, Epoch: key.epoch, Number: key.number}
+func (w *window) getLogKey(key entryKey) segmentlog.Key {
+	return segmentlog.Key{Stream: w.stream.name, Epoch: key.epoch, Number: key.position}
 }

@@ -134,8 +134,8 @@ func (n *Node) ListDiskFaults(name string) map[string]string {
 	if !s.record.Retired {
 		ids = append(ids, s.record.Owner.ID, s.record.Backup.ID)
 	}
-	if s.transition != nil {
-		for _, c := range s.transition.candidates {
+	if s.coordinator.transition != nil {
+		for _, c := range s.coordinator.transition.candidates {
 			ids = append(ids, c.holder.ID)
 		}
 	}

@@ -15,9 +15,9 @@
 // An epoch ends in one of two ways:
 //
 //   - A holder seals the epoch, copies the segment in flight to the next holders, and swaps the record
-//     (transition.go). Numbering continues without a gap, and no clock is involved.
+//     (coordinator.go). Numbering continues without a gap, and no clock is involved.
 //   - Without a running holder, another server proves that the pair has stopped (stopproof.go), and
-//     continues above the ceiling, the highest reserved number (recovery.go). Unless both holders have
+//     continues above the ceiling, the highest reserved number (recoverer.go). Unless both holders have
 //     reported their disks, that is a jump: the skipped numbers are an unresolved range (unresolved.go).
 //
 // # Invariants
@@ -34,7 +34,22 @@
 //  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go).
 //     In a cluster of one domain, each server counts as a domain.
 //
-// The state of a stream is level-triggered: handlers record facts, and stream.advanceState starts what the facts require.
+// # Structure
+//
+// The state of a stream is level-triggered: handlers record facts, and stream.advanceState starts what the facts
+// require. stream has the record, the role, the tail and the phase. Its components have the rest:
+//
+//	requestQueue       admits uploads, starts and ends, and answers them
+//	broadcastActivity  times the broadcast out
+//	appender           saves one entry at a time on both holders
+//	failureDetector    judges the partner, and issues freshness proofs
+//	coordinator        seals the epoch and starts the next one
+//	participant        answers coordinators and recoverers
+//	recoverer          closes an epoch without a running holder
+//	window             indexes, stores and expires the entries
+//	repair             fetches missing entries
+//	recordAccess       reads and swaps the record
+//
 // The tests check the invariants in seeded fault schedules, in exhaustive models, and with each safety rule
 // removed from the source. docs/design/ingest.md has the timings and the commands.
 package ownership

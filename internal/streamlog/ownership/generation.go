@@ -9,19 +9,19 @@ import (
 // HeldStream is what a server keeps on disk about a stream, in case the metadata store loses it.
 type HeldStream struct {
 	Record metadata.StreamRecord `json:"record"`
-	// SavedNumber is the owner's tail while its backup has failed, and otherwise 0. Only the
+	// SavedPosition is the owner's tail while its backup has failed, and otherwise 0. Only the
 	// backup's log shows that the tail is saved.
-	SavedNumber uint64 `json:"saved_number,omitempty"`
+	SavedPosition uint64 `json:"saved_number,omitempty"`
 	// ExpiredThrough is newer than that of Record. Without it, a recovery would take the expired segments of
 	// the epoch for lost ones.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 	// CurrentAt is the last wall clock time at which Record was provably current, rounded down to
 	// currentAtPrecision. It is zero in a file of an earlier release.
 	CurrentAt time.Time `json:"current_at,omitzero"`
-	// IdleSince is the wall clock time since which the broadcast had not uploaded after IdleNumber, rounded up to
+	// IdleSince is the wall clock time since which the broadcast had not uploaded after IdlePosition, rounded up to
 	// idleSincePrecision. Both are zero unless the broadcast is overdue.
-	IdleSince  time.Time `json:"idle_since,omitzero"`
-	IdleNumber uint64    `json:"idle_number,omitempty"`
+	IdleSince    time.Time `json:"idle_since,omitzero"`
+	IdlePosition uint64    `json:"idle_number,omitempty"`
 }
 
 // The precisions limit the writes of an otherwise unchanged HeldStream.
@@ -50,13 +50,13 @@ func confirmPresumedEnd(record *metadata.StreamRecord) {
 	}
 }
 
-func (s *stream) buildHeldStream(savedNumber uint64) HeldStream {
+func (s *stream) buildHeldStream(savedPosition uint64) HeldStream {
 	held := HeldStream{
-		Record: s.record, SavedNumber: savedNumber, ExpiredThrough: s.repair.heldExpiredThrough,
-		CurrentAt: s.node.getWallTime(s.getCurrentAt()).Truncate(currentAtPrecision),
+		Record: s.record, SavedPosition: savedPosition, ExpiredThrough: s.repair.heldExpiredThrough,
+		CurrentAt: s.node.getWallTime(s.detector.getCurrentAt()).Truncate(currentAtPrecision),
 	}
-	if mark := s.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
-		held.IdleSince, held.IdleNumber = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.number
+	if mark := s.activity.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
+		held.IdleSince, held.IdlePosition = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.position
 	}
 	return held
 }
@@ -66,9 +66,9 @@ func (n *Node) getWallTime(instant time.Time) time.Time {
 	return n.now.Add(instant.Sub(n.now)).UTC()
 }
 
-type streamNumber struct {
-	stream string
-	number uint64
+type streamPosition struct {
+	stream   string
+	position uint64
 }
 
 // ListHeldStreams returns the streams whose newest known record names this server.
@@ -93,8 +93,8 @@ func (s *stream) getHeldStream() (held HeldStream, isHeld bool) {
 	switch {
 	case !s.access.known && s.heldBeforeStart != nil:
 		return *s.heldBeforeStart, true
-	case s.role == roleOwner && s.hasPartnerFailed():
-		return s.buildHeldStream(s.tail.Number), true
+	case s.role == roleOwner && s.detector.hasPartnerFailed():
+		return s.buildHeldStream(s.tail.GetPosition()), true
 	case !s.record.Retired && s.isNamedIn(s.record):
 		return s.buildHeldStream(0), true
 	}
@@ -104,10 +104,10 @@ func (s *stream) getHeldStream() (held HeldStream, isHeld bool) {
 // restoreHeldStream marks the entries that held shows to be saved. That stays true under any later record.
 func (s *stream) restoreHeldStream(held HeldStream) {
 	s.heldBeforeStart, s.repair.heldExpiredThrough = &held, held.ExpiredThrough
-	s.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdleNumber, held.IdleSince}
-	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedNumber})
+	s.activity.formerOverdueMark = overdueMark{held.Record.Epoch, held.IdlePosition, held.IdleSince}
+	s.window.markSaved(s.node.now, entryKey{held.Record.Epoch, held.SavedPosition})
 	for key := range s.window.entries {
-		if closed, found := held.Record.FindRange(key.number); found && !closed.Unresolved && closed.Epoch == key.epoch {
+		if closed, found := held.Record.FindRange(key.position); found && !closed.Unresolved && closed.Epoch == key.epoch {
 			s.window.markSaved(s.node.now, key)
 		}
 	}
@@ -118,9 +118,9 @@ func (s *stream) restoreHeldStream(held HeldStream) {
 func (n *Node) EnterGeneration(numberFloor uint64) {
 	n.numberFloor = numberFloor
 	for _, s := range n.streams {
-		for number, e := range s.window.byNumber {
-			if number <= numberFloor && number > s.repair.heldExpiredThrough {
-				n.retainedEntries[streamNumber{s.name, number}] = e
+		for position, e := range s.window.byPosition {
+			if position <= numberFloor && position > s.repair.heldExpiredThrough {
+				n.retainedEntries[streamPosition{s.name, position}] = e
 			}
 		}
 	}
@@ -130,12 +130,12 @@ func (n *Node) expireRetainedEntries() {
 	if n.now.Sub(n.startedAt) <= Retention {
 		return
 	}
-	n.deleteRetainedEntries(func(streamNumber) bool { return true })
+	n.deleteRetainedEntries(func(streamPosition) bool { return true })
 	n.retainedEntries = nil
 }
 
 // deleteRetainedEntries leaves an entry in the log while the window of its stream has it.
-func (n *Node) deleteRetainedEntries(isDeleted func(streamNumber) bool) {
+func (n *Node) deleteRetainedEntries(isDeleted func(streamPosition) bool) {
 	for key, e := range n.retainedEntries {
 		if !isDeleted(key) {
 			continue

@@ -29,19 +29,19 @@ func (h Handover) IsStoredBy(holder *logpb.DescribeResponse) bool {
 	}
 	stored := make(map[uint64]bool, len(holder.Segments))
 	for _, described := range holder.Segments {
-		stored[described.Number] = true
+		stored[logpb.DecodeSegment(described).GetPosition()] = true
 	}
-	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Numbers, func(number uint64) bool { return !stored[number] })
+	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Numbers, func(position uint64) bool { return !stored[position] })
 }
 
 // ListHandovers returns the streams that a drain must wait for. isRemoved reports whether a takedown has removed a segment.
-func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number uint64) bool) []Handover {
+func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, position uint64) bool) []Handover {
 	n.beginEvent(now)
 	var handovers []Handover
 	for _, s := range n.streams {
 		hasSegments := false
 		for key := range s.window.entries { // A restart finds removed entries in the log.
-			if hasSegments = !isRemoved(s.name, key.number); hasSegments {
+			if hasSegments = !isRemoved(s.name, key.position); hasSegments {
 				break
 			}
 		}
@@ -49,13 +49,13 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
 		case hasSegments && !s.isVacant():
-			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byNumber))})
+			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byPosition))})
 		}
 	}
 	for name, records := range n.ListUnrecorded(isRemoved) {
 		handover := Handover{Stream: name, IsUnrecorded: true}
 		for _, record := range records {
-			handover.Numbers = append(handover.Numbers, record.Number)
+			handover.Numbers = append(handover.Numbers, record.GetPosition())
 		}
 		handovers = append(handovers, handover)
 	}
@@ -66,15 +66,15 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, number
 // segments that the holders do not know to be saved. hasSegments is true if it has an entry that no takedown has removed.
 func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 	self := s.node.self.ID
-	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.awaitEpochUntil) {
+	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.participant.awaitEpochUntil) {
 		return true
 	}
 	if !hasSegments {
 		return false
 	}
-	_, isWitness := s.findUnresolvedRange(func(r metadata.EpochRange) bool {
+	_, isWitness := s.recoverer.findUnresolvedRange(func(r metadata.EpochRange) bool {
 		for key := range s.window.entries {
-			if key.epoch == r.Epoch && key.number >= r.First {
+			if key.epoch == r.Epoch && key.position >= r.First {
 				return true
 			}
 		}

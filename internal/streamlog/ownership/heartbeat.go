@@ -69,7 +69,7 @@ func (n *Node) sendPings() {
 				ping.Streams = append(ping.Streams, &logpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
 			}
 		}
-		if !s.needsVotes() {
+		if !s.detector.needsVotes() {
 			continue
 		}
 		for _, voter := range s.record.Voters {
@@ -105,19 +105,19 @@ func (n *Node) handlePing(from cluster.NodeID, ping *logpb.Ping) {
 		status := &logpb.StreamStatus{Stream: asked.Stream, Epoch: asked.Epoch}
 		switch {
 		case asked.Epoch > s.record.Epoch:
-			s.scheduleRead(TickInterval) // The activation is late or lost.
+			s.access.scheduleRead(TickInterval) // The activation is late or lost.
 		case asked.Epoch < s.record.Epoch:
 			status.State = logpb.EpochState_EPOCH_STATE_SUPERSEDED
 		case s.isOpen():
 			status.State = logpb.EpochState_EPOCH_STATE_OPEN
-			status.SavedNumber, status.ExpiredThrough, status.Verified = s.confirmTail(), s.window.expiredThrough, s.isVerified()
-			status.NeedsSuccessor = s.role == roleOwner && s.transition != nil && !n.hasLease()
+			status.SavedPosition, status.ExpiredThrough, status.Verified = s.appender.confirmTail(), s.window.expiredThrough, s.detector.isVerified()
+			status.NeedsSuccessor = s.role == roleOwner && s.coordinator.transition != nil && !n.hasLease()
 			status.Revision = s.record.Revision
-			s.describeRepair(status)
+			s.repair.describeRepair(status)
 		case s.role != roleNone:
 			status.State, status.ExpiredThrough = logpb.EpochState_EPOCH_STATE_SEALED, s.window.expiredThrough
 		}
-		status.HasFailedCopy = n.findHeldStream(asked.Stream, asked.Epoch) == nil && s.hasFailedCopy()
+		status.HasFailedCopy = n.findHeldStream(asked.Stream, asked.Epoch) == nil && s.window.hasFailedCopy()
 		pong.Streams = append(pong.Streams, status)
 	}
 	for _, request := range ping.VoteRequests {
@@ -140,7 +140,7 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 	}
 	for _, vote := range pong.Votes {
 		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
-			s.handlePairVote(sender, vote, sentAt)
+			s.detector.handlePairVote(sender, vote, sentAt)
 		}
 	}
 	for _, status := range pong.Streams {
@@ -150,11 +150,11 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 		}
 		switch partner := s.getPartner(); {
 		case sender.ID != partner.ID:
-			s.handleFormerStatus(sender, status, sentAt)
+			s.repair.handleFormerStatus(sender, status, sentAt)
 		case sender != partner:
-			s.partnerRestarted = true
+			s.detector.partnerRestarted = true
 		default:
-			s.handleStatus(status, sentAt)
+			s.detector.handleStatus(status, sentAt)
 		}
 		s.advanceState()
 	}
@@ -166,38 +166,6 @@ func (n *Node) findHeldStream(name string, epoch uint64) *stream {
 		return s
 	}
 	return nil
-}
-
-func (s *stream) handleStatus(status *logpb.StreamStatus, sentAt time.Time) {
-	now := s.node.now
-	if s.role == roleBackup {
-		s.expireThrough(status.ExpiredThrough)
-	}
-	switch status.State {
-	case logpb.EpochState_EPOCH_STATE_OPEN:
-		// A round trip above the lifetime of a confirmation is as useless as silence.
-		if now.Sub(sentAt) <= confirmationLifetime {
-			s.silentSince = now
-		}
-		s.partnerNeedsSuccessor = status.NeedsSuccessor
-		s.handlePartnerSavedNumber(status.SavedNumber)
-		s.handlePartnerRevision(status.Revision)
-		s.handleRepairStatus(status)
-		s.confirmedAt = timing.GetLater(s.confirmedAt, sentAt)
-		if status.Verified {
-			s.partnerVerifiedAt = timing.GetLater(s.partnerVerifiedAt, sentAt)
-		}
-		if s.role == roleOwner && s.pending != nil && s.pending.Number == status.SavedNumber {
-			s.commitPending()
-		}
-		s.proveByPartner(sentAt)
-	case logpb.EpochState_EPOCH_STATE_SEALED:
-		if !s.partnerSealed {
-			s.partnerSealed, s.silentSince = true, now.Add(partnerGrace)
-		}
-	case logpb.EpochState_EPOCH_STATE_SUPERSEDED:
-		s.requestRead()
-	}
 }
 
 // HandleDisconnect reports that messages to and from server id may be lost. A closed heartbeat
@@ -215,26 +183,9 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 		switch {
 		case s.role == roleNone || s.getPartner().ID != id:
 		case isHeartbeat:
-			s.silentSince = timing.GetEarlier(s.silentSince, now.Add(reconnectGrace-silenceTimeout))
-		case s.pending != nil:
-			s.pending.retryAt = timing.GetEarlier(s.pending.retryAt, now.Add(reconnectGrace))
+			s.detector.silentSince = timing.GetEarlier(s.detector.silentSince, now.Add(reconnectGrace-silenceTimeout))
+		case s.appender.pending != nil:
+			s.appender.pending.retryAt = timing.GetEarlier(s.appender.pending.retryAt, now.Add(reconnectGrace))
 		}
 	}
-}
-
-// hasPartnerFailed reports whether the partner of a holder must be replaced.
-func (s *stream) hasPartnerFailed() bool {
-	now := s.node.now
-	isOverdue := s.isAppendOverdue() || now.Before(s.appendLag.replaceUntil) || now.Sub(s.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
-	return s.partnerRestarted || (isOverdue && !s.mayPartnerBeSlow())
-}
-
-func (s *stream) isAppendOverdue() bool {
-	return s.role == roleOwner && s.pending != nil && s.pending.replicating && s.node.now.After(s.pending.timeoutAt)
-}
-
-// retainSegment restarts the retention of number on both holders.
-func (s *stream) retainSegment(number uint64) {
-	s.window.extendRetention(s.node.now, number)
-	s.sendMessage(s.record.Backup.ID, &logpb.Message{Kind: &logpb.Message_Retain{Retain: &logpb.Retain{Number: number}}}, nil)
 }

@@ -35,13 +35,13 @@ func (n *Node) hasLease() bool { return n.now.Sub(n.isolation.contactAt) <= isol
 
 // isVerified reports whether this holder excludes a jump until confirmationLifetime from now: by recent
 // votes, or by a lease that it has held since a read of the record or since votes.
-func (s *stream) isVerified() bool {
-	n, votedAt := s.node, s.getVotedAt()
-	return n.now.Sub(votedAt) <= isolationTimeout || (n.hasLease() && !timing.GetLater(s.access.verifiedAt, votedAt).Before(n.isolation.isolatedAt))
+func (d *failureDetector) isVerified() bool {
+	n, votedAt := d.stream.node, d.getVotedAt()
+	return n.now.Sub(votedAt) <= isolationTimeout || (n.hasLease() && !timing.GetLater(d.stream.access.verifiedAt, votedAt).Before(n.isolation.isolatedAt))
 }
 
 // isTrusted reports whether a jump cannot have closed the epoch. A jump requires the silence of
 // both holders, so one verified holder is enough.
-func (s *stream) isTrusted() bool {
-	return s.isVerified() || s.node.now.Sub(s.partnerVerifiedAt) <= confirmationLifetime
+func (d *failureDetector) isTrusted() bool {
+	return d.isVerified() || d.stream.node.now.Sub(d.partnerVerifiedAt) <= confirmationLifetime
 }

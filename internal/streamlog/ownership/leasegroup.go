@@ -24,8 +24,8 @@ func (n *Node) ListLeaseAuthorities() (authorities []LeaseAuthority) {
 		if s.role == roleNone {
 			continue
 		}
-		listedUntil := s.getCurrentAt()
-		if tail := s.window.byNumber[s.tail.Number]; tail != nil {
+		listedUntil := s.detector.getCurrentAt()
+		if tail := s.window.byPosition[s.tail.GetPosition()]; tail != nil {
 			listedUntil = timing.GetLater(listedUntil, tail.savedAt.Add(segment.WindowDuration))
 		}
 		authorities = append(authorities, LeaseAuthority{Record: s.record, ListedUntil: listedUntil})
@@ -33,11 +33,11 @@ func (n *Node) ListLeaseAuthorities() (authorities []LeaseAuthority) {
 	return authorities
 }
 
-// listFormerLeaseGroups keeps each group until the last number of its holders has expired. A replaced holder may be
+// listFormerLeaseGroups keeps each group until the last position of its holders has expired. A replaced holder may be
 // partitioned together with its voters, and not know of its successor.
 func listFormerLeaseGroups(previous, next metadata.StreamRecord) (groups []metadata.LeaseGroup) {
 	for _, group := range slices.Backward(previous.ListLeaseGroups()) {
-		group.LastNumber = cmp.Or(group.LastNumber, next.FirstNumber-1)
+		group.LastNumber = cmp.Or(group.LastNumber, next.GetFirstPosition()-1)
 		hasSameMembers := func(other metadata.LeaseGroup) bool { return slices.Equal(other.Members, group.Members) }
 		if group.LastNumber > next.ExpiredThrough && !hasSameMembers(next.GetLeaseGroup()) && !slices.ContainsFunc(groups, hasSameMembers) {
 			groups = slices.Insert(groups, 0, group)

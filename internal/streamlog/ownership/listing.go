@@ -13,15 +13,15 @@ const (
 // lists. A playlist's start moves only with a save, so a silent stream keeps its window until the newest segment expires.
 func (w *window) excludeListedSegments(now time.Time, due uint64) uint64 {
 	var windowStart, newestNumber uint64
-	for _, e := range w.byNumber {
+	for _, e := range w.byPosition {
 		if now.Sub(e.savedAt) >= unlistedFetchTime {
 			windowStart, newestNumber = max(windowStart, e.WindowStart), max(newestNumber, e.Number)
 		}
 	}
-	if windowStart == 0 || due >= newestNumber || now.After(w.byNumber[newestNumber].expiresAt) {
+	if windowStart == 0 || due >= newestNumber || now.After(w.byPosition[newestNumber].expiresAt) {
 		return due
 	}
-	for number := range w.byNumber {
+	for number := range w.byPosition {
 		if number >= windowStart {
 			due = min(due, number-1)
 		}

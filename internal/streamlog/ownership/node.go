@@ -71,9 +71,9 @@ type Node struct {
 	ballots              map[string]ballot // By stream.
 	loopback             []envelope        // Messages to this server, handled at the end of each event.
 	fetchCount           int               // Repair fetches in flight.
-	// numberFloor bounds the numbers of earlier generations, whose saved entries are in retainedEntries.
+	// numberFloor bounds the positions of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
-	retainedEntries map[streamNumber]*entry
+	retainedEntries map[streamPosition]*entry
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 
@@ -102,7 +102,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		streamsByName:      make(map[string]*stream),
 		peers:              make(map[cluster.NodeID]*peer),
 		assignments:        make(map[string][]assignment),
-		retainedEntries:    make(map[streamNumber]*entry),
+		retainedEntries:    make(map[streamPosition]*entry),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 	}
@@ -113,10 +113,12 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
 		}
 		if stored.Epoch == receiptEpoch {
-			receipts = append(receipts, func() { n.openStream(stored.Stream).restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number}) })
+			receipts = append(receipts, func() {
+				n.openStream(stored.Stream).window.restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number})
+			})
 			continue
 		}
-		n.openStream(stored.Stream).restoreEntry(&header, stored)
+		n.openStream(stored.Stream).window.restoreEntry(&header, stored)
 		n.effects.RequireCheckpoint(logpb.DecodeCheckpoint(header.Checkpoint))
 	}
 	for _, restoreReceipt := range receipts {
@@ -187,27 +189,27 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payl
 	s := n.openStream(message.Stream)
 	switch kind := message.Kind.(type) {
 	case *logpb.Message_Append:
-		s.handleAppend(logpb.DecodeSegment(kind.Append.Segment), payload)
+		s.appender.handleAppend(logpb.DecodeSegment(kind.Append.Segment), payload)
 	case *logpb.Message_AppendAck:
-		s.handleAppendAck(kind.AppendAck)
+		s.appender.handleAppendAck(kind.AppendAck)
 	case *logpb.Message_Retain:
-		s.window.extendRetention(n.now, kind.Retain.Number)
+		s.window.extendRetention(n.now, kind.Retain.Position)
 	case *logpb.Message_Prepare:
-		s.handlePrepare(from, kind.Prepare, payload)
+		s.participant.handlePrepare(from, kind.Prepare, payload)
 	case *logpb.Message_Prepared:
-		s.handlePrepared(from, kind.Prepared)
+		s.coordinator.handlePrepared(from, kind.Prepared)
 	case *logpb.Message_Activate:
-		s.handleActivate(kind.Activate)
+		s.participant.handleActivate(kind.Activate)
 	case *logpb.Message_TailQuery:
-		s.handleTailQuery(from, kind.TailQuery)
+		s.participant.handleTailQuery(from, kind.TailQuery)
 	case *logpb.Message_TailReport:
-		s.handleTailReport(from, kind.TailReport, payload)
+		s.recoverer.handleTailReport(from, kind.TailReport, payload)
 	case *logpb.Message_JumpVote:
-		s.handleJumpVote(from, kind.JumpVote)
+		s.recoverer.handleJumpVote(from, kind.JumpVote)
 	case *logpb.Message_Fetch:
-		s.handleFetch(from, kind.Fetch)
+		s.repair.handleFetch(from, kind.Fetch)
 	case *logpb.Message_Fetched:
-		s.handleFetched(from, kind.Fetched, payload)
+		s.repair.handleFetched(from, kind.Fetched, payload)
 	}
 	return s
 }

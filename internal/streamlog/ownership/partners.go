@@ -95,27 +95,29 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 }
 
 // isRebalanceDue reports whether the owner should now replace a working backup, or an epoch that a voter refuses.
-func (s *stream) isRebalanceDue() bool {
+func (co *coordinator) isRebalanceDue() bool {
+	s := co.stream
 	n := s.node
 	if s.role != roleOwner {
 		return false
 	}
-	if n.now.Sub(s.rebalanceAt) >= rebalanceTimeout {
-		s.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
+	if n.now.Sub(co.rebalanceAt) >= rebalanceTimeout {
+		co.rebalanceAt = n.now.Add(rebalanceDelay + time.Duration(n.random.Int64N(int64(rebalanceDelay))))
 	}
-	return s.isDomainMoveDue() || s.isRegionMoveDue() || s.votes.isRefused
+	return co.isDomainMoveDue() || co.isRegionMoveDue() || s.detector.votes.isRefused
 }
 
 // isRebalanceTime reports whether a rebalance that is not urgent may run now.
-func (s *stream) isRebalanceTime() bool {
-	return !s.node.now.Before(s.rebalanceAt) && s.node.now.Sub(s.rebalanceAt) < rebalanceTimeout
+func (co *coordinator) isRebalanceTime() bool {
+	return !co.stream.node.now.Before(co.rebalanceAt) && co.stream.node.now.Sub(co.rebalanceAt) < rebalanceTimeout
 }
 
 // isRegionMoveDue reports whether the owner should now move its backup out of its own region,
 // where a failover has put it. One region's outage would otherwise take both holders.
-func (s *stream) isRegionMoveDue() bool {
+func (co *coordinator) isRegionMoveDue() bool {
+	s := co.stream
 	n, roster := s.node, s.node.membership.GetRoster()
-	if !s.isRebalanceTime() || !shareRegion(roster, s.record.Backup.ID, n.self.ID) {
+	if !co.isRebalanceTime() || !shareRegion(roster, s.record.Backup.ID, n.self.ID) {
 		return false
 	}
 	ranking := n.backups.getCandidates(roster, n.self.ID).rankBackups(s.name)
@@ -124,7 +126,8 @@ func (s *stream) isRegionMoveDue() bool {
 
 // isDomainMoveDue reports whether the backup is in the owner's failure domain although a server of another domain
 // runs, as after a drain of that domain or its first start. Nothing is saved until the backup has moved.
-func (s *stream) isDomainMoveDue() bool {
+func (co *coordinator) isDomainMoveDue() bool {
+	s := co.stream
 	n, roster := s.node, s.node.membership.GetRoster()
 	owner, _ := roster.GetMember(n.self.ID)
 	backup, found := roster.GetMember(s.record.Backup.ID)

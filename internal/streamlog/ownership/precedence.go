@@ -9,9 +9,10 @@ const ownerPrecedence = pingInterval + (partnerCount-1)*prepareHedgeDelay
 // isYieldingToOwner reports whether this backup must postpone a takeover with newBackup. If no server
 // of another region answers, the link between the regions may have failed while both reach the metadata
 // store. The owner is near the broadcaster, so its swap must come first. See journal/two-regions.md.
-func (s *stream) isYieldingToOwner(reason Reason, newBackup *candidate) bool {
-	n, t := s.node, s.transition
-	if reason != ReasonFailover || s.role != roleBackup || s.partnerRestarted || n.openPeer(s.record.Owner.ID).disconnected ||
+func (co *coordinator) isYieldingToOwner(reason Reason, newBackup *candidate) bool {
+	s := co.stream
+	n, t := s.node, co.transition
+	if reason != ReasonFailover || s.role != roleBackup || s.detector.partnerRestarted || n.openPeer(s.record.Owner.ID).disconnected ||
 		!isRunning(t.roster, s.record.Owner) || shareRegion(t.roster, n.self.ID, s.record.Owner.ID) ||
 		!shareRegion(t.roster, n.self.ID, newBackup.holder.ID) {
 		return false

@@ -29,22 +29,22 @@ func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
 // LookUpSegment returns what this server knows about a number. The response has no body.
 func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *logpb.ReadResponse {
 	n.beginEvent(now)
-	if retained := n.retainedEntries[streamNumber{name, number}]; retained != nil && retained.durable {
+	if retained := n.retainedEntries[streamPosition{name, number}]; retained != nil && retained.durable {
 		return newStoredResponse(now, retained)
 	}
 	s, response := n.streamsByName[name], &logpb.ReadResponse{}
 	if s == nil {
 		return response
 	}
-	stored := s.window.byNumber[number]
+	stored := s.window.byPosition[number]
 	_, isInRange := s.record.FindRange(number)
 	switch {
 	case stored != nil:
 		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
-	case number <= s.window.expiredThrough && s.isCurrent(), number < s.record.FirstNumber && !isInRange:
+	case number <= s.window.expiredThrough && s.detector.isCurrent(), number < s.record.FirstNumber && !isInRange:
 		response.Status = logpb.ReadStatus_READ_STATUS_EXPIRED
-	case number >= s.getNextNumber() && s.isOpen() && s.isTrusted():
+	case number >= s.getNextPosition() && s.isOpen() && s.detector.isTrusted():
 		response.Status = logpb.ReadStatus_READ_STATUS_ABOVE_TAIL
 	}
 	response.Route = logpb.EncodeRoute(s.record)
@@ -57,11 +57,6 @@ func newStoredResponse(now time.Time, stored *entry) *logpb.ReadResponse {
 	}
 }
 
-// isCurrent reports whether the partner has recently confirmed the epoch.
-func (s *stream) isCurrent() bool {
-	return s.isOpen() && s.node.now.Sub(s.confirmedAt) <= confirmationLifetime
-}
-
 // DescribeStream returns the route and the state of repair, and with listSegments also the intact
 // segments in ascending order.
 func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *logpb.DescribeResponse {
@@ -70,13 +65,13 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *lo
 	if s == nil {
 		return &logpb.DescribeResponse{}
 	}
-	response := &logpb.DescribeResponse{Route: logpb.EncodeRoute(s.record), Current: s.isCurrent(), IsHolder: s.role != roleNone}
+	response := &logpb.DescribeResponse{Route: logpb.EncodeRoute(s.record), Current: s.detector.isCurrent(), IsHolder: s.role != roleNone}
 	if s.role != roleNone {
-		response.MissingCount = int64(len(s.listMissing()))
+		response.MissingCount = int64(len(s.repair.listMissing()))
 	}
 	if listSegments {
-		for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
-			if stored := s.window.byNumber[number]; stored.isIntact() {
+		for _, number := range slices.Sorted(maps.Keys(s.window.byPosition)) {
+			if stored := s.window.byPosition[number]; stored.isIntact() {
 				response.Segments = append(response.Segments, logpb.EncodeSegment(stored.SegmentRecord))
 			}
 		}
@@ -141,10 +136,10 @@ func (n *Node) GetSummary() Summary {
 			summary.UnrepairedCount += missingCount
 			summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.repair.startedAt))
 		}
-		if s.role != roleNone && s.hasPartnerFailed() {
-			summary.UnrepairedCount += len(s.window.byNumber)
-			if s.transition != nil {
-				summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.transition.startedAt))
+		if s.role != roleNone && s.detector.hasPartnerFailed() {
+			summary.UnrepairedCount += len(s.window.byPosition)
+			if s.coordinator.transition != nil {
+				summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.coordinator.transition.startedAt))
 			}
 		}
 		switch s.role {

@@ -32,30 +32,32 @@ type rateLimit struct {
 }
 
 // checkRates returns the reason why request must wait, or nil.
-func (s *stream) checkRates(request *Request) *api.Problem {
-	now, charged := s.node.now, s.chargeUpload(request)
+func (q *requestQueue) checkRates(request *Request) *api.Problem {
+	s := q.stream
+	now, charged := s.node.now, q.chargeUpload(request)
 	newProblem := func(excess time.Duration, format string, arguments ...any) *api.Problem {
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, format, arguments...).WithRetryAfter(excess)
 	}
 	if excess := charged.paidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
-		return newProblem(excess, "a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), s.getBitrate(request))
+		return newProblem(excess, "a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), q.getBitrate(request))
 	}
 	if excess := charged.streamPaidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
 		return newProblem(excess, "the broadcasts of stream %q together exceed the bitrate limit of %d bit/s", s.name, s.node.maxBitrateBps)
 	}
-	if excess := s.startsPaidUntil.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
+	if excess := q.startsPaidUntil.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
 		return newProblem(excess, "stream %q may start %d broadcasts at once, and then one every %v", s.name, maxStartBurst, startInterval)
 	}
 	return nil
 }
 
-func (s *stream) chargeBroadcastStart() {
-	s.startsPaidUntil = timing.GetLater(s.startsPaidUntil, s.node.now).Add(startInterval)
+func (q *requestQueue) chargeBroadcastStart() {
+	q.startsPaidUntil = timing.GetLater(q.startsPaidUntil, q.stream.node.now).Add(startInterval)
 }
 
 // chargeUpload returns the state of the rate limit that includes request.
-func (s *stream) chargeUpload(request *Request) rateLimit {
-	now, limit := s.node.now, s.rateLimit
+func (q *requestQueue) chargeUpload(request *Request) rateLimit {
+	s := q.stream
+	now, limit := s.node.now, q.rateLimit
 	if request.BroadcastID != s.tail.BroadcastID {
 		limit.encodedAt, limit.paidUntil = now, time.Time{}
 	}
@@ -63,7 +65,7 @@ func (s *stream) chargeUpload(request *Request) rateLimit {
 	getCost := func(bitrateBps int64) time.Duration {
 		return time.Duration(float64(8*len(request.Body)) / (rateTolerance * float64(bitrateBps)) * float64(time.Second))
 	}
-	bitrateBps := s.getBitrate(request)
+	bitrateBps := q.getBitrate(request)
 	limit.paidUntil = timing.GetLater(limit.paidUntil, limit.encodedAt).Add(getCost(bitrateBps))
 	limit.streamPaidUntil = timing.GetLater(limit.streamPaidUntil, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
 	return limit

@@ -30,12 +30,14 @@ const (
 
 // repair makes a holder fetch the segments of the window that it lacks, in the order of compareKeys.
 type repair struct {
+	stream *stream
+
 	// outdated is true if queue must be computed again.
 	outdated bool
 	queue    []entryKey
 	fetches  []fetch
 	// urgentRanges is the partner's StreamStatus.UncopiedRanges.
-	urgentRanges numberRanges
+	urgentRanges positionRanges
 	// retries precede queue. Each goes to the next source, or to that of findSpareSource.
 	retries []fetch
 	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
@@ -64,13 +66,14 @@ type fetch struct {
 }
 
 // listMissing returns the saved segments of the window of which this holder has no intact copy, ascending.
-func (s *stream) listMissing() []entryKey {
-	open := metadata.EpochRange{Epoch: s.record.Epoch, First: s.record.FirstNumber, Last: s.tail.Number}
+func (r *repair) listMissing() []entryKey {
+	s := r.stream
+	open := metadata.EpochRange{Epoch: s.record.Epoch, First: s.record.GetFirstPosition(), Last: s.tail.GetPosition()}
 	var missing []entryKey
-	for _, r := range append(slices.Clone(s.record.Ranges), open) {
-		for number := max(r.First, s.window.expiredThrough+1); number <= r.Last && !r.Unresolved; number++ {
-			if !s.window.byNumber[number].isIntact() {
-				missing = append(missing, entryKey{r.Epoch, number})
+	for _, closed := range append(slices.Clone(s.record.Ranges), open) {
+		for position := max(closed.First, s.window.expiredThrough+1); position <= closed.Last && !closed.Unresolved; position++ {
+			if !s.window.byPosition[position].isIntact() {
+				missing = append(missing, entryKey{closed.Epoch, position})
 			}
 		}
 	}
@@ -78,14 +81,16 @@ func (s *stream) listMissing() []entryKey {
 }
 
 // isMissing reports whether key is a saved segment of the window, and this holder needs its body.
-func (s *stream) isMissing(key entryKey) bool {
-	closed, isClosed := s.record.FindRange(key.number)
+func (r *repair) isMissing(key entryKey) bool {
+	s := r.stream
+	closed, isClosed := s.record.FindRange(key.position)
 	isSaved := isClosed && !closed.Unresolved && closed.Epoch == key.epoch ||
-		key.epoch == s.record.Epoch && key.number >= s.record.FirstNumber && key.number <= s.tail.Number
-	return isSaved && s.role != roleNone && key.number > s.window.expiredThrough && s.window.entries[key].needsBody()
+		key.epoch == s.record.Epoch && key.position >= s.record.GetFirstPosition() && key.position <= s.tail.GetPosition()
+	return isSaved && s.role != roleNone && key.position > s.window.expiredThrough && s.window.entries[key].needsBody()
 }
 
-func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
+func (r *repair) getRepairSource(sourceIndex int) cluster.NodeID {
+	s := r.stream
 	if index := sourceIndex % (1 + len(s.record.FormerHolders)); index > 0 {
 		return s.record.FormerHolders[index-1]
 	}
@@ -95,46 +100,47 @@ func (s *stream) getRepairSource(sourceIndex int) cluster.NodeID {
 // findSpareSource returns the source to ask after that of busyIndex had no time. Without a deadline, the partner and a
 // running former holder both have the window, and neither evicts viewers for it. After a loss, the busy source stays: another
 // one may be the lost server, and this one would release its reservation.
-func (s *stream) findSpareSource(busyIndex int) int {
-	if s.repair.loss.hasDeadline() {
+func (r *repair) findSpareSource(busyIndex int) int {
+	if r.loss.hasDeadline() {
 		return busyIndex
 	}
-	for index := busyIndex + 1; index <= busyIndex+len(s.record.FormerHolders); index++ {
-		if member, _ := s.node.membership.GetRoster().GetMember(s.getRepairSource(index)); member.Live {
+	for index := busyIndex + 1; index <= busyIndex+len(r.stream.record.FormerHolders); index++ {
+		if member, _ := r.stream.node.membership.GetRoster().GetMember(r.getRepairSource(index)); member.Live {
 			return index
 		}
 	}
 	return busyIndex
 }
 
-func (s *stream) advanceRepair() {
-	n, r := s.node, &s.repair
+func (r *repair) advanceRepair() {
+	s := r.stream
+	n := s.node
 	for len(r.fetches) > 0 && n.isFetchOverdue(r.fetches[0]) {
-		s.failFetch(0)
+		r.failFetch(0)
 	}
 	if s.role == roleNone {
 		r.queue, r.retries, r.loss = nil, nil, copyLoss{}
 		return
 	}
-	s.trackPartner()
+	r.trackPartner()
 	if held := s.heldBeforeStart; held != nil && s.record.Epoch > held.Record.Epoch {
-		s.expireThrough(min(held.ExpiredThrough, s.tail.Number))
+		s.window.expireThrough(min(held.ExpiredThrough, s.tail.GetPosition()))
 	}
 	if r.heldExpiredThrough != s.window.expiredThrough {
 		r.heldExpiredThrough = s.window.expiredThrough
-		r.queue = slices.DeleteFunc(r.queue, func(key entryKey) bool { return key.number <= r.heldExpiredThrough })
+		r.queue = slices.DeleteFunc(r.queue, func(key entryKey) bool { return key.position <= r.heldExpiredThrough })
 	}
 	if r.outdated {
 		if r.countMissing() == 0 { // A new epoch does not give a running repair more time.
 			r.startedAt = n.now
 		}
-		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, s.listMissing(), 0, 0
+		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, r.listMissing(), 0, 0
 		r.retries, r.isStalled = nil, false
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
-	minFetchLimit := s.countNeededFetches()
+	minFetchLimit := r.countNeededFetches()
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
-	if s.confirmedAt.IsZero() && n.now.Before(s.silentSince) { // The partner's first answer may change the order.
+	if s.detector.confirmedAt.IsZero() && n.now.Before(s.detector.silentSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
 	}
 	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
@@ -142,18 +148,18 @@ func (s *stream) advanceRepair() {
 		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
 		next := r.takeNextFetch()
 		key := next.key
-		if !s.isMissing(key) || r.findFetch(key.number) >= 0 {
+		if !r.isMissing(key) || r.findFetch(key.position) >= 0 {
 			continue
 		}
-		source := s.getRepairSource(next.sourceIndex)
+		source := r.getRepairSource(next.sourceIndex)
 		p := n.openPeer(source)
-		next.source, next.startedAt, next.estimatedBytes = source, n.now, max(int64(s.estimateSegmentSize()), 1)
+		next.source, next.startedAt, next.estimatedBytes = source, n.now, max(int64(s.window.estimateEntrySize()), 1)
 		next.connectionIndex = slices.Index(p.pendingFetchBytes[:], slices.Min(p.pendingFetchBytes[:]))
 		p.pendingFetchBytes[next.connectionIndex] += next.estimatedBytes
 		r.fetches = append(r.fetches, next)
 		n.fetchCount++
 		request := &logpb.Fetch{
-			Epoch: key.epoch, Number: key.number, NeededBps: p.repairRates.neededBps, RequiredBps: p.repairRates.requiredBps,
+			Epoch: key.epoch, Position: key.position, NeededBps: p.repairRates.neededBps, RequiredBps: p.repairRates.requiredBps,
 			ConnectionIndex: uint32(next.connectionIndex),
 		}
 		s.sendMessage(source, &logpb.Message{Kind: &logpb.Message_Fetch{Fetch: request}}, nil)
@@ -162,25 +168,25 @@ func (s *stream) advanceRepair() {
 
 // countNeededFetches returns the number of fetches that s may have in flight, whatever other streams have. By Little's law
 // that is the needed rate times the latency. The streams of one source divide that count by what they lack, so they end together.
-func (s *stream) countNeededFetches() int {
-	source := s.node.peers[s.getRepairSource(s.repair.sourceIndex)]
+func (r *repair) countNeededFetches() int {
+	source := r.stream.node.peers[r.getRepairSource(r.sourceIndex)]
 	if source == nil {
 		return 1
 	}
 	queueShare := min(maxFetchQueueBytes/float64(source.repairRates.getSharedBytes()+1), 1)
 	queueTime := min(source.repairRates.fetchLatency-source.baseRoundTrip, maxFetchQueueTime, time.Duration(queueShare*float64(windowCopyTime)))
 	latency := source.baseRoundTrip + max(queueTime, 0)
-	missingCount := float64(s.repair.countFetchable())
-	missingBytes := max(source.repairRates.missingBytes, missingCount*s.estimateSegmentSize(), 1) // The sums omit s until the next tick.
+	missingCount := float64(r.countFetchable())
+	missingBytes := max(source.repairRates.missingBytes, missingCount*r.stream.window.estimateEntrySize(), 1) // The sums omit s until the next tick.
 	missingShare := missingBytes / max(source.repairRates.windowBytes, missingBytes)
 	return 1 + int(missingCount/missingShare*latency.Seconds()/windowCopyTime.Seconds())
 }
 
 // compareKeys orders the newest first, but urgentRanges before the others, which a replaced holder may still have.
 func (r *repair) compareKeys(a, b entryKey) int {
-	switch isUrgent := r.urgentRanges.containsNumber(a.number); {
-	case isUrgent == r.urgentRanges.containsNumber(b.number):
-		return cmp.Compare(b.number, a.number)
+	switch isUrgent := r.urgentRanges.containsPosition(a.position); {
+	case isUrgent == r.urgentRanges.containsPosition(b.position):
+		return cmp.Compare(b.position, a.position)
 	case isUrgent:
 		return -1
 	}
@@ -189,19 +195,19 @@ func (r *repair) compareKeys(a, b entryKey) int {
 
 // isAwaitingUrgentFetch reports whether the next fetch would compete with an urgent one for the source's link.
 func (r *repair) isAwaitingUrgentFetch() bool {
-	return len(r.retries) == 0 && !r.urgentRanges.containsNumber(r.queue[0].number) &&
-		slices.ContainsFunc(r.fetches, func(pending fetch) bool { return r.urgentRanges.containsNumber(pending.key.number) })
+	return len(r.retries) == 0 && !r.urgentRanges.containsPosition(r.queue[0].position) &&
+		slices.ContainsFunc(r.fetches, func(pending fetch) bool { return r.urgentRanges.containsPosition(pending.key.position) })
 }
 
-// listNumbers returns the missing numbers in any order.
-func (r *repair) listNumbers() (numbers []uint64) {
+// listPositions returns the missing positions in any order.
+func (r *repair) listPositions() (positions []uint64) {
 	for _, key := range r.queue {
-		numbers = append(numbers, key.number)
+		positions = append(positions, key.position)
 	}
 	for _, pending := range slices.Concat(r.fetches, r.retries) {
-		numbers = append(numbers, pending.key.number)
+		positions = append(positions, pending.key.position)
 	}
-	return numbers
+	return positions
 }
 
 func (r *repair) takeNextFetch() (next fetch) {
@@ -215,14 +221,14 @@ func (r *repair) takeNextFetch() (next fetch) {
 
 // prioritizeRepair makes the entry that probably is the upload of request the next fetch. It counts
 // back from the nearest higher index. If indexes were skipped, later calls approach from below.
-func (s *stream) prioritizeRepair(request *Request) {
+func (r *repair) prioritizeRepair(request *Request) {
 	var above *entry
-	var belowNumber uint64
-	for _, e := range s.window.byNumber {
+	var belowPosition uint64
+	for _, e := range r.stream.window.byPosition {
 		switch {
 		case e.BroadcastID != request.BroadcastID:
 		case e.Index < request.Index:
-			belowNumber = max(belowNumber, e.Number)
+			belowPosition = max(belowPosition, e.GetPosition())
 		case above == nil || e.Index < above.Index:
 			above = e
 		}
@@ -230,11 +236,11 @@ func (s *stream) prioritizeRepair(request *Request) {
 	if above == nil {
 		return
 	}
-	between := slices.DeleteFunc(s.listMissing(), func(key entryKey) bool { return key.number < belowNumber || key.number > above.Number })
+	between := slices.DeleteFunc(r.listMissing(), func(key entryKey) bool { return key.position < belowPosition || key.position > above.GetPosition() })
 	if count := min(above.Index-request.Index, uint64(len(between))); count > 0 {
 		key := between[len(between)-int(count)]
-		if index := slices.Index(s.repair.queue, key); index > 0 {
-			s.repair.queue = slices.Insert(slices.Delete(s.repair.queue, index, index+1), 0, key)
+		if index := slices.Index(r.queue, key); index > 0 {
+			r.queue = slices.Insert(slices.Delete(r.queue, index, index+1), 0, key)
 		}
 	}
 }
@@ -261,27 +267,28 @@ func (r *repair) countFetchable() int {
 	return r.countMissing()
 }
 
-func (r *repair) findFetch(number uint64) int {
-	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.number == number })
+func (r *repair) findFetch(position uint64) int {
+	return slices.IndexFunc(r.fetches, func(f fetch) bool { return f.key.position == position })
 }
 
-func (s *stream) removeFetch(index int) fetch {
-	removed := s.repair.fetches[index]
-	s.repair.fetches = slices.Delete(s.repair.fetches, index, index+1)
-	s.node.fetchCount--
-	s.node.openPeer(removed.source).pendingFetchBytes[removed.connectionIndex] -= removed.estimatedBytes
+func (r *repair) removeFetch(index int) fetch {
+	removed := r.fetches[index]
+	r.fetches = slices.Delete(r.fetches, index, index+1)
+	r.stream.node.fetchCount--
+	r.stream.node.openPeer(removed.source).pendingFetchBytes[removed.connectionIndex] -= removed.estimatedBytes
 	return removed
 }
 
-func (s *stream) failFetch(index int) {
-	r, finished := &s.repair, s.removeFetch(index)
+func (r *repair) failFetch(index int) {
+	s := r.stream
+	finished := r.removeFetch(index)
 	finished.sourceIndex++
 	if finished.failedCount++; finished.failedCount <= len(s.record.FormerHolders) {
 		r.retries = append(r.retries, finished)
 	} else {
 		r.queue, r.isStalled = append(r.queue, finished.key), true
 	}
-	if finished.source == s.getRepairSource(r.sourceIndex) {
+	if finished.source == r.getRepairSource(r.sourceIndex) {
 		r.sourceIndex++
 		if r.failureCount++; r.failureCount > len(s.record.FormerHolders) {
 			r.failureCount, r.pausedUntil = 0, s.node.now.Add(repairRetryDelay)
@@ -291,10 +298,11 @@ func (s *stream) failFetch(index int) {
 
 // handleFetch sends an entry even if this server does not know it to be saved. The requester
 // knows, and the key determines the content.
-func (s *stream) handleFetch(from cluster.NodeID, request *logpb.Fetch) {
-	now, key := s.node.now, entryKey{request.Epoch, request.Number}
-	answer := &logpb.Fetched{Number: request.Number, ConnectionIndex: request.ConnectionIndex % RepairConnectionCount}
-	answer.ExpiredThrough = s.repair.heldExpiredThrough
+func (r *repair) handleFetch(from cluster.NodeID, request *logpb.Fetch) {
+	s := r.stream
+	now, key := s.node.now, entryKey{request.Epoch, request.Position}
+	answer := &logpb.Fetched{Position: request.Position, ConnectionIndex: request.ConnectionIndex % RepairConnectionCount}
+	answer.ExpiredThrough = r.heldExpiredThrough
 	message := &logpb.Message{Stream: s.name, Kind: &logpb.Message_Fetched{Fetched: answer}}
 	if !s.window.isDurable(key) {
 		s.sendMessage(from, message, nil)
@@ -308,38 +316,40 @@ func (s *stream) handleFetch(from cluster.NodeID, request *logpb.Fetch) {
 	if stored.saved {
 		answer.RemainingNanos = int64(stored.expiresAt.Sub(now))
 	}
-	s.node.effects.SendStored(from, message, s.getLogKey(key))
+	s.node.effects.SendStored(from, message, s.window.getLogKey(key))
 }
 
-// adoptExpiry lets the numbers expire that an owner lacks, and that a source knows to have expired. The
-// record has that number only as of the start of an epoch. A backup follows its owner.
-func (s *stream) adoptExpiry(number uint64) {
-	if s.role != roleOwner || number <= s.window.expiredThrough {
+// adoptExpiry lets the positions expire that an owner lacks, and that a source knows to have expired. The
+// record has that position only as of the start of an epoch. A backup follows its owner.
+func (r *repair) adoptExpiry(position uint64) {
+	s := r.stream
+	if s.role != roleOwner || position <= s.window.expiredThrough {
 		return
 	}
-	for _, stored := range s.window.byNumber {
+	for _, stored := range s.window.byPosition {
 		if !stored.restored || stored.isPostponed { // A retry may have extended its retention. An old disk shows nothing.
-			number = min(number, stored.Number-1)
+			position = min(position, stored.GetPosition()-1)
 		}
 	}
-	s.expireThrough(min(number, s.tail.Number))
+	s.window.expireThrough(min(position, s.tail.GetPosition()))
 }
 
-func (s *stream) handleFetched(from cluster.NodeID, answer *logpb.Fetched, body []byte) {
-	now, r := s.node.now, &s.repair
+func (r *repair) handleFetched(from cluster.NodeID, answer *logpb.Fetched, body []byte) {
+	s := r.stream
+	now := s.node.now
 	if answer.Segment != nil || answer.Busy { // The refusals of another stream could otherwise keep a lost fetch waiting.
 		s.node.openPeer(from).fetchedAt = now
 	}
-	index := r.findFetch(answer.Number)
+	index := r.findFetch(answer.Position)
 	if index >= 0 {
-		s.adoptExpiry(answer.ExpiredThrough)
+		r.adoptExpiry(answer.ExpiredThrough)
 	}
 	fetched := newEntry(now, logpb.DecodeSegment(answer.Segment), true)
 	fetched.savedAt = now.Add(-segment.WindowDuration) // The time of its request may be forgotten.
 	switch key := fetched.getKey(); {
-	case answer.Segment != nil && s.isMissing(key): // A late answer counts too.
+	case answer.Segment != nil && r.isMissing(key): // A late answer counts too.
 		if index >= 0 {
-			finished := s.removeFetch(index)
+			finished := r.removeFetch(index)
 			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
 				r.sourceIndex = finished.sourceIndex
 			}
@@ -349,17 +359,17 @@ func (s *stream) handleFetched(from cluster.NodeID, answer *logpb.Fetched, body 
 		}
 		r.failureCount, r.isStalled = 0, false
 		fetched.startRetention(now.Add(time.Duration(answer.RemainingNanos)))
-		s.storeEntry(fetched, body)
+		s.window.storeEntry(fetched, body)
 	case index < 0:
-	case !s.isMissing(r.fetches[index].key):
-		s.removeFetch(index)
+	case !r.isMissing(r.fetches[index].key):
+		r.removeFetch(index)
 	case from != r.fetches[index].source:
 	case answer.Busy:
-		retry := s.removeFetch(index)
-		retry.sourceIndex, retry.failedCount = s.findSpareSource(retry.sourceIndex), 0
+		retry := r.removeFetch(index)
+		retry.sourceIndex, retry.failedCount = r.findSpareSource(retry.sourceIndex), 0
 		r.retries = append(r.retries, retry)
 		r.pausedUntil, r.isStalled = now.Add(TickInterval), false
 	default:
-		s.failFetch(index)
+		r.failFetch(index)
 	}
 }

@@ -53,17 +53,17 @@ func (r *repairRates) getSharedBytes() int64 {
 	return r.standbyBps * int64(repairTargetTime/time.Second) / 8
 }
 
-// estimateSegmentSize returns the mean size of the stored segments, or the size of the tail if there are none.
-func (s *stream) estimateSegmentSize() float64 {
-	if len(s.window.entries) == 0 {
-		return float64(s.tail.Size)
+// estimateEntrySize returns the mean size of the stored segments, or the size of the tail if there are none.
+func (w *window) estimateEntrySize() float64 {
+	if len(w.entries) == 0 {
+		return float64(w.stream.tail.Size)
 	}
-	return float64(s.window.byteCount) / float64(len(s.window.entries))
+	return float64(w.byteCount) / float64(len(w.entries))
 }
 
-// computeRepairBps returns the rate that copies segmentCount segments of s within duration.
-func (s *stream) computeRepairBps(segmentCount int, duration time.Duration) int64 {
-	return int64(8 * float64(segmentCount) * s.estimateSegmentSize() / duration.Seconds())
+// computeRepairBps returns the rate that copies entryCount segments of s within duration.
+func (r *repair) computeRepairBps(entryCount int, duration time.Duration) int64 {
+	return int64(8 * float64(entryCount) * r.stream.window.estimateEntrySize() / duration.Seconds())
 }
 
 // updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
@@ -80,36 +80,36 @@ func (n *Node) updateRepairRates() {
 			continue
 		}
 		missingCount := s.repair.countFetchable()
-		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.computeRepairBps(len(s.window.byNumber)+missingCount, repairTargetTime)
+		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.repair.computeRepairBps(len(s.window.byPosition)+missingCount, repairTargetTime)
 		if missingCount == 0 {
 			continue
 		}
 		computeBps := func(deadline time.Time) int64 {
-			return s.computeRepairBps(missingCount, max(deadline.Sub(n.now), minRepairTimeLeft))
+			return s.repair.computeRepairBps(missingCount, max(deadline.Sub(n.now), minRepairTimeLeft))
 		}
 		var requiredBps int64
 		if since := s.repair.loss.getSelfLacksSince(); !since.IsZero() {
 			requiredBps = computeBps(since.Add(repairDeadline))
 		}
-		fetchCounts, totalCount := s.countFetchesBySource()
+		fetchCounts, totalCount := s.repair.countFetchesBySource()
 		for source, fetchCount := range fetchCounts {
 			rates := &n.openPeer(source).repairRates
 			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
 			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
-			rates.windowBytes += s.estimateSegmentSize() * float64(len(s.window.entries)+missingCount)
-			rates.missingBytes += s.estimateSegmentSize() * float64(missingCount)
+			rates.windowBytes += s.window.estimateEntrySize() * float64(len(s.window.entries)+missingCount)
+			rates.missingBytes += s.window.estimateEntrySize() * float64(missingCount)
 		}
 	}
 }
 
 // countFetchesBySource counts the pending fetches and the next one. Any of their sources may be the only
 // server that has the missing segments.
-func (s *stream) countFetchesBySource() (counts map[cluster.NodeID]int64, totalCount int64) {
-	counts = map[cluster.NodeID]int64{s.getRepairSource(s.repair.sourceIndex): 1}
-	for _, pending := range slices.Concat(s.repair.fetches, s.repair.retries) {
-		counts[s.getRepairSource(pending.sourceIndex)]++
+func (r *repair) countFetchesBySource() (counts map[cluster.NodeID]int64, totalCount int64) {
+	counts = map[cluster.NodeID]int64{r.getRepairSource(r.sourceIndex): 1}
+	for _, pending := range slices.Concat(r.fetches, r.retries) {
+		counts[r.getRepairSource(pending.sourceIndex)]++
 	}
-	return counts, int64(1 + len(s.repair.fetches) + len(s.repair.retries))
+	return counts, int64(1 + len(r.fetches) + len(r.retries))
 }
 
 // GetRequiredRepairBps returns the rate that this server must send, so that no segment stays on one server for over 60 s.

@@ -78,47 +78,60 @@ type queuedRequest struct {
 	retainedAt time.Time
 }
 
+// requestQueue admits the uploads, starts and ends of broadcasts, and answers each request once.
+type requestQueue struct {
+	stream *stream
+
+	queued []*queuedRequest
+	// deferred requests wait for a confirmation of the epoch.
+	deferred  []*queuedRequest
+	rateLimit rateLimit
+	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
+	startsPaidUntil time.Time
+	bitrateChange   bitrateChange
+}
+
+func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
+	q.bitrateChange = bitrateChange{}
+	if record := q.stream.record; record.BroadcastID != "" && (record.BroadcastID != previous.BroadcastID || record.BitrateBps != previous.BitrateBps) {
+		q.chargeBroadcastStart()
+	}
+}
+
 // SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of Index.
 func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
-	if len(s.requests)+len(s.deferredRequests) >= maxQueuedRequests {
+	if len(s.requests.queued)+len(s.requests.deferred) >= maxQueuedRequests {
 		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, maxQueuedRequests)})
 		return
 	}
-	if request.CancelsStart && len(s.requests) > 0 { // A queued upload is saved, or cancels the start after its own refusal.
+	if request.CancelsStart && len(s.requests.queued) > 0 { // A queued upload is saved, or cancels the start after its own refusal.
 		request.Respond(Outcome{Record: s.record})
 		return
 	}
-	position := slices.IndexFunc(s.requests, func(queued *queuedRequest) bool {
+	position := slices.IndexFunc(s.requests.queued, func(queued *queuedRequest) bool {
 		return !request.End && !request.Open && request.Run.Name == 0 && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
 			queued.assigned == entryKey{}
 	})
 	if position < 0 {
-		position = len(s.requests)
+		position = len(s.requests.queued)
 	}
-	s.requests = slices.Insert(s.requests, position, &queuedRequest{Request: request, arrivedAt: now})
+	s.requests.queued = slices.Insert(s.requests.queued, position, &queuedRequest{Request: request, arrivedAt: now})
 	n.endEvent(s)
 }
 
-// observeUpload records request if it is an upload of the current broadcast. A node's repetition of
-// a saved request does not count, because it may arrive after the acknowledgement.
-func (s *stream) observeUpload(request *Request) {
-	if !request.End && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
-		s.lastUploadAt, s.idleSince, s.inheritedTimeoutAt = s.node.now, s.node.now, time.Time{}
-	}
+func (q *requestQueue) isExpired(request *queuedRequest) bool {
+	return q.stream.node.now.After(request.Deadline) || q.isCutOff()
 }
 
-func (s *stream) isExpired(request *queuedRequest) bool {
-	return s.node.now.After(request.Deadline) || s.isCutOff()
-}
-
-func (s *stream) advanceRequests() {
-	s.resumeRequests()
-	s.requests = slices.DeleteFunc(s.requests, func(request *queuedRequest) bool {
-		s.assignRunBroadcast(request)
-		s.observeUpload(&request.Request)
-		expired := s.isExpired(request)
+func (q *requestQueue) advanceRequests() {
+	s := q.stream
+	q.resumeRequests()
+	q.queued = slices.DeleteFunc(q.queued, func(request *queuedRequest) bool {
+		q.assignRunBroadcast(request)
+		s.activity.observeUpload(&request.Request)
+		expired := q.isExpired(request)
 		if expired {
 			problem := cmp.Or(s.node.ExplainBlockedRecovery(s.name), s.node.ExplainDiskFaults(s.name),
 				newUnavailable("stream %q has no working pair of servers yet", s.name))
@@ -126,15 +139,15 @@ func (s *stream) advanceRequests() {
 		}
 		return expired
 	})
-	for len(s.requests) > 0 {
-		request := s.requests[0]
-		outcome := s.processRequest(request)
+	for len(q.queued) > 0 {
+		request := q.queued[0]
+		outcome := q.processRequest(request)
 		if outcome == nil {
 			return
 		}
-		s.requests = slices.Delete(s.requests, 0, 1)
-		if !outcome.NeedsKey && s.needsConfirmation(request, outcome) {
-			s.deferRequest(request)
+		q.queued = slices.Delete(q.queued, 0, 1)
+		if !outcome.NeedsKey && q.needsConfirmation(request, outcome) {
+			q.deferRequest(request)
 			continue
 		}
 		outcome.Record = s.record
@@ -144,14 +157,16 @@ func (s *stream) advanceRequests() {
 
 // isCutOff reports whether an owner hears neither its backup nor the metadata store. The backup
 // has then probably taken over, so the broadcaster should try another server at once.
-func (s *stream) isCutOff() bool {
-	return s.role == roleOwner && s.transition != nil && s.hasPartnerFailed() && s.isMetadataSilent()
+func (q *requestQueue) isCutOff() bool {
+	s := q.stream
+	return s.role == roleOwner && s.coordinator.transition != nil && s.detector.hasPartnerFailed() && s.coordinator.isMetadataSilent()
 }
 
 // processRequest returns the outcome of the first queued request, or nil if it must wait.
-func (s *stream) processRequest(request *queuedRequest) *Outcome {
+func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
+	s := q.stream
 	switch {
-	case s.role == roleNone && !s.ensureRecentRecord():
+	case s.role == roleNone && !s.access.ensureRecentRecord():
 		return nil
 	case s.role == roleNone && s.record.Owner.ID == s.node.self.ID && !s.isVacant():
 		return nil // This server has restarted, and the next epoch is on its way.
@@ -162,25 +177,25 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 			return nil
 		}
 		return &Outcome{NeedsKey: true}
-	case s.role == roleOwner && (!s.isTrusted() || s.receiptWriteCount > 0):
+	case s.role == roleOwner && (!s.detector.isTrusted() || s.appender.receiptWriteCount > 0):
 		return nil
 	case request.End:
-		if !s.takesStreamOffline(&request.Request) {
-			return &Outcome{Problem: s.checkRun(&request.Request)}
+		if !q.takesStreamOffline(&request.Request) {
+			return &Outcome{Problem: q.checkRun(&request.Request)}
 		}
 		return nil
 	case request.Open && hasEnded(s.record, request.BroadcastID):
-		return &Outcome{Problem: s.describeEnd(request.BroadcastID)}
+		return &Outcome{Problem: q.describeEnd(request.BroadcastID)}
 	case request.Open && request.BroadcastID == s.record.BroadcastID:
 		return &Outcome{}
 	}
-	if outcome := s.matchRetry(request); outcome != nil {
+	if outcome := q.matchRetry(request); outcome != nil {
 		return outcome
 	}
-	if s.pending != nil || s.sealReason != reasonNone || s.resolveByUpload(&request.Request) || s.awaitBitrateChange(&request.Request) {
+	if s.appender.pending != nil || s.sealReason != reasonNone || s.recoverer.resolveByUpload(&request.Request) || q.awaitBitrateChange(&request.Request) {
 		return nil
 	}
-	if problem := s.checkUpload(&request.Request); problem != nil {
+	if problem := q.checkUpload(&request.Request); problem != nil {
 		if problem.Status == http.StatusServiceUnavailable {
 			if problem.RetryAfter > 0 && s.node.now.Add(problem.RetryAfter).Before(request.Deadline) {
 				return nil // The answer becomes definite before the deadline.
@@ -188,61 +203,63 @@ func (s *stream) processRequest(request *queuedRequest) *Outcome {
 			if request.Open { // The current broadcast may end earlier, and a repetition has no body.
 				problem.RetryAfter = 0
 			}
-			s.prioritizeRepair(&request.Request)
+			s.repair.prioritizeRepair(&request.Request)
 		}
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextNumber() <= s.record.Ceiling && !s.isDomainMoveDue() {
-		s.rateLimit = s.chargeUpload(&request.Request)
-		s.startSave(&request.Request)
-		request.assigned = s.pending.getKey()
+	if request.BroadcastID == s.record.BroadcastID && s.getNextPosition() <= s.record.Ceiling && !s.coordinator.isDomainMoveDue() {
+		q.rateLimit = q.chargeUpload(&request.Request)
+		s.appender.startSave(&request.Request)
+		request.assigned = s.appender.pending.getKey()
 	}
 	return nil
 }
 
 // matchRetry returns the outcome of an upload whose index is saved and in the window.
-func (s *stream) matchRetry(request *queuedRequest) *Outcome {
+func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
+	s := q.stream
 	saved := s.tail
 	if stored := s.window.byUpload[uploadKey{request.BroadcastID, request.Index}]; stored != nil {
 		saved = stored.SegmentRecord
 	}
-	if saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.Number <= s.window.expiredThrough {
+	if saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.GetPosition() <= s.window.expiredThrough {
 		return nil
 	}
 	if saved.Digest != request.Digest {
 		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
 			"index %d of broadcast %q is saved with other bytes", request.Index, request.BroadcastID)}
 	}
-	isAssigned := request.assigned == entryKey{saved.Epoch, saved.Number}
+	isAssigned := request.assigned == entryKey{saved.Epoch, saved.GetPosition()}
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
-		s.retainSegment(saved.Number)
-		if stored := s.window.byNumber[saved.Number]; stored == nil || s.node.now.Sub(stored.savedAt) > Retention-segment.WindowDuration {
+		s.window.retainSegment(saved.GetPosition())
+		if stored := s.window.byPosition[saved.GetPosition()]; stored == nil || s.node.now.Sub(stored.savedAt) > Retention-segment.WindowDuration {
 			request.retainedAt = cmp.Or(request.retainedAt, s.node.now)
 		}
 	}
-	return &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
+	return &Outcome{Number: saved.GetPosition(), Created: isAssigned || request.isOriginOf(saved)}
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
-func (s *stream) checkUpload(request *Request) *api.Problem {
-	if problem := cmp.Or(s.checkInterruption(request), s.checkRun(request)); problem != nil {
+func (q *requestQueue) checkUpload(request *Request) *api.Problem {
+	s := q.stream
+	if problem := cmp.Or(q.checkInterruption(request), q.checkRun(request)); problem != nil {
 		return problem
 	}
 	switch {
 	case hasEnded(s.record, request.BroadcastID):
 		return newEndedProblem(request.BroadcastID)
 	case request.BroadcastID != s.record.BroadcastID:
-		if problem := s.checkReplacement(); problem != nil && !s.supersedesRun(request) {
+		if problem := q.checkReplacement(); problem != nil && !q.supersedesRun(request) {
 			return problem
 		}
 	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
-		if s.mayBeMissing(request) {
+		if q.mayBeMissing(request) {
 			return newUnavailable("the window of stream %q is being repaired", s.name)
 		}
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"index %d of broadcast %q was passed over or has expired; the last index is %d", request.Index, request.BroadcastID, s.tail.Index)
 	}
-	if problem := s.checkRates(request); problem != nil {
+	if problem := q.checkRates(request); problem != nil {
 		return problem
 	}
 	if len(s.window.entries) >= maxWindowEntries {
@@ -252,26 +269,19 @@ func (s *stream) checkUpload(request *Request) *api.Problem {
 	return nil
 }
 
-// getBusyTime returns how long an upload protects the current broadcast from a competitor.
-func (s *stream) getBusyTime() time.Duration {
-	if s.tail.BroadcastID == s.record.BroadcastID {
-		return 2 * s.tail.Duration
-	}
-	return 2 * DefaultDuration
-}
-
 // checkReplacement returns the reason why the current broadcast must not be replaced yet, or nil.
 // Only an upload that has arrived justifies 409. One that may be waiting for this server gives 503.
-func (s *stream) checkReplacement() *api.Problem {
-	now, busyTime := s.node.now, s.getBusyTime()
+func (q *requestQueue) checkReplacement() *api.Problem {
+	s := q.stream
+	now, busyTime := s.node.now, s.activity.getBusyTime()
 	if s.record.HasHeartbeats {
 		busyTime = api.HeartbeatTimeout
 	}
-	wait := s.idleSince.Add(busyTime).Sub(now)
+	wait := s.activity.idleSince.Add(busyTime).Sub(now)
 	switch {
 	case s.record.BroadcastID == "" || wait <= 0:
 		return nil
-	case now.Sub(s.lastUploadAt) < busyTime:
+	case now.Sub(s.activity.lastUploadAt) < busyTime:
 		return api.NewProblem(http.StatusConflict, api.ProblemStreamBusy,
 			"another broadcast has been active on stream %q within %v", s.name, busyTime).WithRetryAfter(wait)
 	}
@@ -280,15 +290,16 @@ func (s *stream) checkReplacement() *api.Problem {
 
 // mayBeMissing reports whether request may be saved under a number that this server still lacks.
 // That number would be above those of all lower indexes of its broadcast.
-func (s *stream) mayBeMissing(request *Request) bool {
-	missing := s.listMissing()
+func (q *requestQueue) mayBeMissing(request *Request) bool {
+	s := q.stream
+	missing := s.repair.listMissing()
 	if len(missing) == 0 {
 		return false
 	}
 	isAboveMissing := func(saved metadata.SegmentRecord) bool {
-		return saved.BroadcastID == request.BroadcastID && saved.Index < request.Index && saved.Number >= missing[len(missing)-1].number
+		return saved.BroadcastID == request.BroadcastID && saved.Index < request.Index && saved.GetPosition() >= missing[len(missing)-1].position
 	}
-	for _, e := range s.window.byNumber {
+	for _, e := range s.window.byPosition {
 		if isAboveMissing(e.SegmentRecord) {
 			return false
 		}
@@ -298,42 +309,45 @@ func (s *stream) mayBeMissing(request *Request) bool {
 
 // findBroadcastChange returns the request that starts or ends a broadcast, or nil. The timeout of
 // a broadcast appears as a request to end it.
-func (s *stream) findBroadcastChange() *Request {
-	if (s.role != roleOwner && !s.isVacant()) || s.pending != nil {
+func (q *requestQueue) findBroadcastChange() *Request {
+	s := q.stream
+	if (s.role != roleOwner && !s.isVacant()) || s.appender.pending != nil {
 		return nil
 	}
 	if s.role == roleOwner && s.record.BroadcastID != "" && hasEnded(s.record, s.record.BroadcastID) { // A restore has added the end.
 		return &Request{End: true}
 	}
-	if len(s.requests) == 0 {
-		if s.record.Live && !s.node.now.Before(s.getTimeoutAt()) {
+	if len(q.queued) == 0 {
+		if s.record.Live && !s.node.now.Before(s.activity.getTimeoutAt()) {
 			return &Request{End: true}
 		}
 		return nil
 	}
-	request := &s.requests[0].Request
+	request := &q.queued[0].Request
 	isCurrent := request.BroadcastID == s.record.BroadcastID
-	if (request.End && s.takesStreamOffline(request)) || (!request.End && !isCurrent && s.checkUpload(request) == nil) {
+	if (request.End && q.takesStreamOffline(request)) || (!request.End && !isCurrent && q.checkUpload(request) == nil) {
 		return request
 	}
 	return nil
 }
 
 // takesStreamOffline reports whether end, a request with End, has an effect.
-func (s *stream) takesStreamOffline(end *Request) bool {
+func (q *requestQueue) takesStreamOffline(end *Request) bool {
 	if end.CancelsStart {
-		return end.BroadcastID == s.record.BroadcastID && end.BroadcastID != s.tail.BroadcastID
+		return end.BroadcastID == q.stream.record.BroadcastID && end.BroadcastID != q.stream.tail.BroadcastID
 	}
-	return s.keepsStreamLive(end.BroadcastID) && s.checkRun(end) == nil
+	return q.keepsStreamLive(end.BroadcastID) && q.checkRun(end) == nil
 }
 
 // keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.
-func (s *stream) keepsStreamLive(broadcastID string) bool {
+func (q *requestQueue) keepsStreamLive(broadcastID string) bool {
+	s := q.stream
 	return broadcastID == s.record.BroadcastID || (s.record.Live && isLastBroadcast(s.record, broadcastID))
 }
 
 // describeEnd tells a broadcaster whether another broadcast has followed its ended one.
-func (s *stream) describeEnd(broadcastID string) *api.Problem {
+func (q *requestQueue) describeEnd(broadcastID string) *api.Problem {
+	s := q.stream
 	if broadcastID == s.record.BroadcastID || isLastBroadcast(s.record, broadcastID) {
 		return newEndedProblem(broadcastID)
 	}
@@ -346,4 +360,16 @@ func newEndedProblem(broadcastID string) *api.Problem {
 
 func newUnavailable(format string, arguments ...any) *api.Problem {
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, format, arguments...)
+}
+
+// checkInterruption returns 503 if the broadcast of request has ended, and its index may be saved on servers
+// that have not answered yet. An observer's assignment may be outdated, so it never shows that an upload is unsaved.
+func (q *requestQueue) checkInterruption(request *Request) *api.Problem {
+	_, isUnresolved := q.stream.recoverer.findInterruptedRange(request.BroadcastID)
+	if isUnresolved || (hasEnded(q.stream.record, request.BroadcastID) && q.mayBeMissing(request)) {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted,
+			"broadcast %q has ended, and index %d may be saved on servers that have not answered yet; continue with a new broadcast ID",
+			request.BroadcastID, request.Index)
+	}
+	return nil
 }

@@ -23,10 +23,10 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 		backdateTimes(&p.nextPingAt, &p.lastPingAt, &p.answeredPingAt)
 	}
 	for _, s := range n.streams {
-		backdateTimes(&s.confirmedAt, &s.provedAt, &s.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
-		backdateTimes(&s.votes.quorumAt)
-		for index := range s.votes.sentAt {
-			backdateTimes(&s.votes.sentAt[index])
+		backdateTimes(&s.detector.confirmedAt, &s.detector.provedAt, &s.detector.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
+		backdateTimes(&s.detector.votes.quorumAt)
+		for index := range s.detector.votes.sentAt {
+			backdateTimes(&s.detector.votes.sentAt[index])
 		}
 		if s.access.swap != nil {
 			backdateTimes(&s.access.swap.startedAt)

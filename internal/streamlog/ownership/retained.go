@@ -14,28 +14,29 @@ const maxRetainerCandidates = 4
 
 // ListUnrecorded returns the intact segments of earlier generations that no holder would fetch from this server, by
 // stream and newest first. isRemoved reports whether a takedown has removed a segment.
-func (n *Node) ListUnrecorded(isRemoved func(stream string, number uint64) bool) map[string][]metadata.SegmentRecord {
+func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) bool) map[string][]metadata.SegmentRecord {
 	unrecorded := make(map[string][]metadata.SegmentRecord)
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
-		if (s == nil || !s.isRepairSource(retained.getKey())) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.number) {
+		if (s == nil || !s.repair.isRepairSource(retained.getKey())) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
 		}
 	}
 	for _, records := range unrecorded {
-		slices.SortFunc(records, func(a, b metadata.SegmentRecord) int { return cmp.Compare(b.Number, a.Number) })
+		slices.SortFunc(records, func(a, b metadata.SegmentRecord) int { return cmp.Compare(b.GetPosition(), a.GetPosition()) })
 	}
 	return unrecorded
 }
 
 // isRepairSource reports whether the record leads the holders to this server's copy of key, or is still unknown.
-func (s *stream) isRepairSource(key entryKey) bool {
+func (r *repair) isRepairSource(key entryKey) bool {
+	s := r.stream
 	self := s.node.self.ID
-	switch r, isInRange := s.record.FindRange(key.number); {
+	switch closed, isInRange := s.record.FindRange(key.position); {
 	case s.isVacant() || s.window.entries[key] == nil:
 		return false
-	case r.Unresolved:
-		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+	case closed.Unresolved:
+		return slices.ContainsFunc(closed.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
 	default:
 		return !s.access.known || s.isNamedIn(s.record) || (isInRange && slices.Contains(s.record.FormerHolders, self))
 	}
@@ -65,29 +66,29 @@ func (n *Node) RankRetainers(stream string) []cluster.NodeID {
 // Retention no segment of an earlier generation is in the window.
 func (n *Node) CanRetain() bool { return n.retainedEntries != nil && n.canHold() }
 
-// ListRetained returns the streams with segments of earlier generations, and the numbers of the intact ones.
+// ListRetained returns the streams with segments of earlier generations, and the positions of the intact ones.
 func (n *Node) ListRetained() map[string][]uint64 {
-	numbers := make(map[string][]uint64)
+	positions := make(map[string][]uint64)
 	for key, retained := range n.retainedEntries {
-		intact := numbers[key.stream]
+		intact := positions[key.stream]
 		if retained.isIntact() {
-			intact = append(intact, key.number)
+			intact = append(intact, key.position)
 		}
-		numbers[key.stream] = intact
+		positions[key.stream] = intact
 	}
-	return numbers
+	return positions
 }
 
 // RetainSegment starts to store a segment from ListUnrecorded of another server. The Node keeps body.
 func (n *Node) RetainSegment(now time.Time, name string, record metadata.SegmentRecord, body []byte) {
 	n.beginEvent(now)
-	key := streamNumber{name, record.Number}
+	key := streamPosition{name, record.GetPosition()}
 	if !n.CanRetain() || !n.retainedEntries[key].needsBody() {
 		return
 	}
 	s, copied := n.openStream(name), newEntry(now, record, true)
 	copied.savedAt = now.Add(-Retention)
-	s.storeEntry(copied, body)
+	s.window.storeEntry(copied, body)
 	s.window.markSaved(now, copied.getKey())
 	n.retainedEntries[key] = s.window.entries[copied.getKey()]
 	n.endEvent(s)

@@ -21,7 +21,8 @@ type RunFile struct {
 }
 
 // getNextRunIndex returns the lowest index that the run of the mark may save.
-func (s *stream) getNextRunIndex() uint64 {
+func (q *requestQueue) getNextRunIndex() uint64 {
+	s := q.stream
 	if mark := s.record.Run; s.tail.BroadcastID == mark.BroadcastID && mark.Name != 0 {
 		return max(mark.NextIndex, s.tail.Index+1)
 	}
@@ -29,14 +30,15 @@ func (s *stream) getNextRunIndex() uint64 {
 }
 
 // assignRunBroadcast sets the BroadcastID of a request of ffmpeg. A run that outlasts its broadcast gets another one.
-func (s *stream) assignRunBroadcast(request *queuedRequest) {
+func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
+	s := q.stream
 	if request.Run.Name == 0 || request.assigned != (entryKey{}) {
 		return
 	}
 	if mark := s.record.Run; request.Run.RunID == mark.RunID {
 		request.BroadcastID = mark.BroadcastID
-		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < s.getNextRunIndex() ||
-			(!request.Run.FollowsInterruption && s.checkInterruption(&request.Request) != nil) {
+		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < q.getNextRunIndex() ||
+			(!request.Run.FollowsInterruption && q.checkInterruption(&request.Request) != nil) {
 			return
 		}
 	}
@@ -44,8 +46,8 @@ func (s *stream) assignRunBroadcast(request *queuedRequest) {
 }
 
 // checkRun returns the reason why the mark refuses request, or nil. The Index of an end is that of the run's last file.
-func (s *stream) checkRun(request *Request) *api.Problem {
-	run, mark, nextIndex := request.Run, s.record.Run, s.getNextRunIndex()
+func (q *requestQueue) checkRun(request *Request) *api.Problem {
+	run, mark, nextIndex := request.Run, q.stream.record.Run, q.getNextRunIndex()
 	isSameRun := run.KeyHash == mark.KeyHash && run.Name == mark.Name
 	switch {
 	case run.Name == 0:
@@ -53,7 +55,7 @@ func (s *stream) checkRun(request *Request) *api.Problem {
 		return api.NewSupersededRunProblem(run.Name, mark.Name)
 	case isSameRun && run.VariantHash != mark.VariantHash:
 		return api.NewInvalidRequest("run %d has a second variant, expected one playlist without -var_stream_map", run.Name)
-	case isSameRun && !request.End && request.Index < nextIndex && !s.mayBeMissing(request):
+	case isSameRun && !request.End && request.Index < nextIndex && !q.mayBeMissing(request):
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"file %d of run %d is late, expected at least file %d; each start of ffmpeg needs a higher run name in its URL", request.Index, run.Name, nextIndex)
 	case run.AwaitsPredecessor && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.End && request.Index == nextIndex)):
@@ -63,14 +65,14 @@ func (s *stream) checkRun(request *Request) *api.Problem {
 }
 
 // supersedesRun reports whether request, which checkRun accepts, replaces the broadcast of an earlier run.
-func (s *stream) supersedesRun(request *Request) bool {
-	return request.Run.Name != 0 && s.record.BroadcastID == s.record.Run.BroadcastID
+func (q *requestQueue) supersedesRun(request *Request) bool {
+	return request.Run.Name != 0 && q.stream.record.BroadcastID == q.stream.record.Run.BroadcastID
 }
 
 // buildRunMark returns the mark of the epoch in which change starts or ends a broadcast.
-func (s *stream) buildRunMark(change *Request) metadata.RunMark {
-	mark := s.record.Run
-	mark.NextIndex = s.getNextRunIndex()
+func (q *requestQueue) buildRunMark(change *Request) metadata.RunMark {
+	mark := q.stream.record.Run
+	mark.NextIndex = q.getNextRunIndex()
 	switch {
 	case change.Run.Name == 0:
 	case change.End:

@@ -18,8 +18,24 @@ const (
 	roleBackup
 )
 
+// phase is the relation of this server to the newest epoch that it knows.
+type phase int
+
+const (
+	// phaseUnknown precedes the first read of the record.
+	phaseUnknown phase = iota
+	// phaseVacant is a stream without holders. Any server may start an epoch.
+	phaseVacant
+	// phaseBystander is an epoch of other processes.
+	phaseBystander
+	// phaseOpen is an epoch in which this server saves and confirms.
+	phaseOpen
+	// phaseSealed is an epoch of this server in which it has stopped both. Only a new epoch ends this phase.
+	phaseSealed
+)
+
 // stream is what one server knows about one stream. It is level-triggered: handlers record facts,
-// and advanceState starts whatever the facts require.
+// and advanceState starts whatever the facts require. Each component has its own state, and a pointer to the stream.
 //
 // A stream with a role is never discarded, so its memory is a complete record of its epoch.
 type stream struct {
@@ -30,48 +46,20 @@ type stream struct {
 	keepUntil time.Time
 
 	record metadata.StreamRecord // The newest known.
-	access recordAccess
 	// heldBeforeStart is from the previous process, or nil.
 	heldBeforeStart *HeldStream
 	epochState
 
-	window window
-	repair repair
-	// returnDeadline, unless zero, is when the end of the broadcast becomes final.
-	returnDeadline time.Time
-	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
-	unresolvedSince map[uint64]time.Time
-	// receiptWriteCount is the number of receipts that are being written.
-	receiptWriteCount int
-	// failedReceiptNumber is the number of the newest receipt whose write has failed, or 0.
-	failedReceiptNumber uint64
-
-	requests []*queuedRequest
-	// deferredRequests wait for a confirmation of the epoch.
-	deferredRequests []*queuedRequest
-	// lastUploadAt is the last time at which a holder had an unanswered upload of the current broadcast.
-	lastUploadAt time.Time
-	// idleSince is the same, plus the time in which this server could not have received an upload.
-	idleSince time.Time
-	// inheritedTimeoutAt, unless zero, is when the broadcast ends. Otherwise idleSince determines that.
-	inheritedTimeoutAt time.Time
-	// formerOverdueMark is from the last epoch that this server has held, in this process or the previous one.
-	formerOverdueMark overdueMark
-	rateLimit         rateLimit
-	// nextLagFailoverAt is the earliest replacement of a partner that answers pings.
-	nextLagFailoverAt time.Time
-	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
-	startsPaidUntil time.Time
-
-	// earlyAppend overtook the activation of its epoch.
-	earlyAppend  *unsavedSegment
-	owedPrepares []owedPrepare
-	// Until awaitEpochUntil the record is polled for the successor of closingEpoch, because a
-	// coordinator may die right after its swap.
-	closingEpoch    uint64
-	awaitEpochUntil time.Time
-	inspectUntil    time.Time
-	nextInspectAt   time.Time
+	access      recordAccess
+	requests    requestQueue
+	activity    broadcastActivity
+	appender    appender
+	detector    failureDetector
+	coordinator coordinator
+	participant participant
+	recoverer   recoverer
+	window      window
+	repair      repair
 }
 
 // epochState is reset by each new epoch.
@@ -81,91 +69,66 @@ type epochState struct {
 	roleRevision int64
 	// sealReason is set once this server has stopped all saves and confirmations of the epoch.
 	sealReason Reason
-	// tail is the newest saved segment.
+	// tail is the newest saved entry.
 	tail metadata.SegmentRecord
-	// pending is the only segment that is being saved.
-	pending   *unsavedSegment
-	observers observerCache
-	appendLag appendLag
-
-	// silentSince starts the partner's timeout. A grace period moves it into the future.
-	silentSince      time.Time
-	partnerRestarted bool
-	partnerSealed    bool
-	partnerRevision  int64 // Of the partner's record.
-	// partnerSavedNumber is the highest StreamStatus.SavedNumber.
-	partnerSavedNumber uint64
-	// partnerNeedsSuccessor is the owner's last StreamStatus.NeedsSuccessor.
-	partnerNeedsSuccessor bool
-	// confirmedAt is the send time of the newest ping that found the epoch open on the partner.
-	confirmedAt time.Time
-	// partnerVerifiedAt is the same for pings that also found the partner's record verified.
-	partnerVerifiedAt time.Time
-	votes             pairVotes
-	// provedAt is the last time at which a holder has found the epoch current.
-	provedAt time.Time
-
-	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
-	nextWitnessQueryAt time.Time
-
-	bitrateChange bitrateChange
-
-	rebalanceAt time.Time // Zero until it is drawn.
-	votersDueAt time.Time // Zero unless the voters must be replaced soon.
-	transition  *transition
-	recovery    *recovery
 }
 
 func newStream(node *Node, name string) *stream {
-	return &stream{
-		node:      node,
-		name:      name,
-		stateID:   node.random.Uint64() | 1,
-		keepUntil: node.now.Add(idleStateLifetime),
-		window:    newWindow(),
-	}
+	s := &stream{node: node, name: name, stateID: node.random.Uint64() | 1, keepUntil: node.now.Add(idleStateLifetime)}
+	s.access, s.requests, s.activity = recordAccess{stream: s}, requestQueue{stream: s}, broadcastActivity{stream: s}
+	s.appender, s.detector, s.window, s.repair = appender{stream: s}, failureDetector{stream: s}, newWindow(s), repair{stream: s}
+	s.coordinator, s.participant, s.recoverer = coordinator{stream: s}, participant{stream: s}, recoverer{stream: s}
+	return s
 }
 
+// advanceState calls the components in the order of their dependencies, so one call handles all consequences of an event.
 func (s *stream) advanceState() {
-	s.advanceSave()
-	s.advanceRequests()
-	s.answerPrepares()
-	s.expireDueEntries()
-	s.advanceRecovery()
-	s.updateReturnDeadline()
-	s.advanceTransition()
-	s.extendCeiling()
-	s.replaceVoters()
-	s.recordMaxDuration()
-	s.queryWitnesses()
-	s.advanceRepair()
-	s.advanceRead()
+	// A completed save answers its requests, and lets the next one start.
+	s.appender.advanceSave()
+	s.requests.advanceRequests()
+	s.participant.answerPrepares()
+	// These steps produce the reasons for a new epoch.
+	s.window.expireDueEntries()
+	s.recoverer.advanceRecovery()
+	s.activity.updateReturnDeadline()
+	// One swap is in flight, so a new epoch precedes the changes within an epoch.
+	s.coordinator.advanceTransition()
+	s.appender.extendCeiling()
+	s.coordinator.replaceVoters()
+	s.appender.recordMaxDuration()
+	s.recoverer.queryWitnesses()
+	s.repair.advanceRepair()
+	// Each step above may have requested a read.
+	s.access.advanceRead()
+}
+
+func (s *stream) getPhase() phase {
+	switch {
+	case !s.access.known:
+		return phaseUnknown
+	case s.record.Revision == 0 || s.record.Retired:
+		return phaseVacant
+	case s.role == roleNone:
+		return phaseBystander
+	case s.sealReason == reasonNone:
+		return phaseOpen
+	}
+	return phaseSealed
 }
 
 // isIdle reports whether the state may be discarded.
 func (s *stream) isIdle() bool {
 	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
-		len(s.requests)+len(s.deferredRequests) == 0 && s.transition == nil && s.recovery == nil && s.receiptWriteCount == 0 &&
+		len(s.requests.queued)+len(s.requests.deferred) == 0 && s.coordinator.transition == nil && s.recoverer.recovery == nil && s.appender.receiptWriteCount == 0 &&
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 
-// isOpen reports whether this server is a holder and has not sealed the epoch.
-func (s *stream) isOpen() bool { return s.role != roleNone && s.sealReason == reasonNone }
-
-// isVacant reports whether the record is known and names no holders.
-func (s *stream) isVacant() bool {
-	return s.access.known && (s.record.Revision == 0 || s.record.Retired)
-}
+func (s *stream) isOpen() bool   { return s.getPhase() == phaseOpen }
+func (s *stream) isVacant() bool { return s.getPhase() == phaseVacant }
 
 // isNamedIn reports whether this server, in this or an earlier process, is a holder of record.
 func (s *stream) isNamedIn(record metadata.StreamRecord) bool {
 	return record.Owner.ID == s.node.self.ID || record.Backup.ID == s.node.self.ID
-}
-
-// restartRetention discards the timers of a server that becomes a holder. It may have missed retries that extend them.
-func (s *stream) restartRetention() {
-	s.window.expiredThrough = min(s.window.expiredThrough, s.record.ExpiredThrough)
-	s.window.postponeExpiry(0, s.node.now.Add(Retention))
 }
 
 func (s *stream) getPartner() metadata.Holder {
@@ -188,13 +151,13 @@ func (s *stream) sendMessage(to cluster.NodeID, message *logpb.Message, payload 
 
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
-	s.discountIdleStall(stall)
-	s.silentSince = s.silentSince.Add(stall)
-	if s.pending != nil && s.pending.replicating {
-		s.pending.timeoutAt = s.pending.timeoutAt.Add(stall)
+	s.activity.discountIdleStall(stall)
+	s.detector.silentSince = s.detector.silentSince.Add(stall)
+	if s.appender.pending != nil && s.appender.pending.replicating {
+		s.appender.pending.timeoutAt = s.appender.pending.timeoutAt.Add(stall)
 	}
-	if s.recovery != nil {
-		s.recovery.silentSince = s.recovery.silentSince.Add(stall)
+	if s.recoverer.recovery != nil {
+		s.recoverer.recovery.silentSince = s.recoverer.recovery.silentSince.Add(stall)
 	}
 }
 
@@ -209,24 +172,20 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	confirmPresumedEnd(&record)
 	previous, wasKnown := s.record, s.access.known
 	if record.Epoch != previous.Epoch {
-		s.formerOverdueMark = s.getOverdueMark()
+		s.activity.formerOverdueMark = s.activity.getOverdueMark()
 	}
 	s.record, s.access.known = record, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {
 		s.enterEpoch(previous)
 	} else if !slices.Equal(record.Voters, previous.Voters) {
-		s.votes = pairVotes{}
+		s.detector.votes = pairVotes{}
 	}
 }
 
 func (s *stream) enterEpoch(previous metadata.StreamRecord) {
-	now, record := s.node.now, s.record
-	previousRole, pending, rebalanceAt := s.role, s.pending, s.rebalanceAt
-	s.epochState = epochState{tail: record.Tail, silentSince: now.Add(partnerGrace)}
-	if record.Owner == previous.Owner && record.Backup == previous.Backup {
-		s.rebalanceAt = rebalanceAt
-	}
+	record, previousRole := s.record, s.role
+	s.epochState = epochState{tail: record.Tail}
 	switch {
 	case record.Retired:
 	case record.Owner == s.node.self:
@@ -235,53 +194,25 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 		s.role, s.roleRevision = roleBackup, record.Revision
 	}
 
-	if s.role != roleNone && (!s.isNamedIn(previous) || record.Epoch > previous.Epoch+1) {
-		s.restartRetention()
-	}
-	if record.FirstNumber > s.window.expiredThrough+1 {
-		s.window.marks = append(s.window.marks, expiryMark{record.FirstNumber - 1, now.Add(Retention), now.Add(2 * Retention)})
-	}
-	s.expireThrough(record.ExpiredThrough)
-	for _, e := range s.window.entries {
-		wasSaved := e.saved
-		if s.reconcileEntry(e); !wasSaved && s.role != roleNone && s.window.byNumber[e.Number] == e {
-			s.storeReceipt(e) // The swap has saved it, and the metadata store may lose the record.
-		}
-	}
-	// The first proof after a jump may cause the first delivery of the tail.
-	if number := record.Tail.Number; mayHaveNewerSegment(previous, number) && !mayHaveNewerSegment(record, number) {
-		s.window.postponeExpiry(number, now.Add(Retention))
-	}
-	s.dateUnresolvedRanges()
-	s.repair.outdated = true
-	s.access.recheckAt = time.Time{}
-	if record.Epoch > s.closingEpoch {
-		s.awaitEpochUntil = time.Time{}
-	}
-
-	s.restartIdleTimers(previous, previousRole)
-	if record.BroadcastID != "" && (record.BroadcastID != previous.BroadcastID || record.BitrateBps != previous.BitrateBps) {
-		s.chargeBroadcastStart()
-	}
+	pending := s.appender.leaveEpoch()
+	s.detector.enterEpoch()
+	s.coordinator.enterEpoch(previous)
+	s.recoverer.enterEpoch(previous)
+	s.participant.enterEpoch()
+	s.window.enterEpoch(previous)
+	s.repair.outdated, s.access.recheckAt = true, time.Time{}
+	s.activity.restartIdleTimers(previous, previousRole)
+	s.requests.enterEpoch(previous)
 
 	if s.role == roleNone {
 		if previousRole != roleNone {
 			s.node.effects.WithdrawOrigin(s.name)
-		}
-		if previous.Revision != 0 {
-			s.nextInspectAt = now.Add(recordRecheckDelay)
 		}
 		return
 	}
 	if previousRole == roleNone && s.node.draining { // The swap may be so late that the drain has ended.
 		s.sealEpoch(ReasonHandover)
 	}
-	if pending != nil && pending.SegmentRecord == record.Tail {
-		s.publishSegment(pending)
-	}
-	s.node.openPeer(s.getPartner().ID).nextPingAt = now
-	if early := s.earlyAppend; early != nil {
-		s.earlyAppend = nil
-		s.handleAppend(early.SegmentRecord, early.body)
-	}
+	s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now
+	s.appender.enterEpoch(pending)
 }

@@ -25,7 +25,7 @@ func (n *Node) RefreshRecord(now time.Time, name string) {
 	n.beginEvent(now)
 	s := n.streamsByName[name]
 	if s != nil {
-		s.requestRead()
+		s.access.requestRead()
 	}
 	n.endEvent(s)
 }
@@ -57,5 +57,5 @@ func (n *Node) VoteForJump(now time.Time, name string, epoch uint64) bool {
 
 // DeleteRetained deletes the segments of earlier generations up to lastNumber, which no record would remove.
 func (n *Node) DeleteRetained(name string, lastNumber uint64) {
-	n.deleteRetainedEntries(func(key streamNumber) bool { return key.stream == name && key.number <= lastNumber })
+	n.deleteRetainedEntries(func(key streamPosition) bool { return key.stream == name && key.position <= lastNumber })
 }

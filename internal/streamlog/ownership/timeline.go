@@ -16,7 +16,8 @@ const (
 )
 
 // buildTimeline returns the timeline of next, the successor of s.tail.
-func (s *stream) buildTimeline(next metadata.SegmentRecord) segment.Timeline {
+func (a *appender) buildTimeline(next metadata.SegmentRecord) segment.Timeline {
+	s := a.stream
 	peaks := s.tail.DurationPeaks
 	if mayHaveNewerSegment(s.record, s.tail.Number) { // Viewers may have received skipped numbers.
 		peaks = peaks.AddSegment(next.Number-1, s.record.Playlist.MaxDuration)
@@ -63,10 +64,10 @@ func computePeakBitrate(previous, next metadata.SegmentRecord) (peakBps int64) {
 }
 
 // buildPlaylistState returns the state for next, the successor of s.record. duration is that expected of its segments.
-func (s *stream) buildPlaylistState(next metadata.StreamRecord, duration time.Duration) metadata.PlaylistState {
+func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration time.Duration) metadata.PlaylistState {
 	state, tail := next.Playlist, next.Tail
-	if s.isFinalEndDue() && !next.Live {
-		state.FinalNumber = s.tail.Number
+	if co.stream.activity.isFinalEndDue() && !next.Live {
+		state.FinalNumber = co.stream.tail.Number
 	}
 	isTailKnown := !mayHaveNewerSegment(next, tail.Number)
 	if isTailKnown {
@@ -88,11 +89,12 @@ func (s *stream) buildPlaylistState(next metadata.StreamRecord, duration time.Du
 }
 
 // recordMaxDuration stores a rise of the segment duration. No save waits for it, because saves outlast the metadata store.
-func (s *stream) recordMaxDuration() {
+func (a *appender) recordMaxDuration() {
+	s := a.stream
 	duration := segment.RoundDuration(s.tail.Duration)
-	if s.canUpdateBroadcast() && duration > s.record.Playlist.MaxDuration {
+	if a.canUpdateBroadcast() && duration > s.record.Playlist.MaxDuration {
 		raised := s.record
 		raised.Playlist.MaxDuration = duration
-		s.updateRecord(raised)
+		s.access.updateRecord(raised)
 	}
 }

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestMediaSequenceNumbersOmitTheJumpToANumberFloor(t *testing.T) {
 		if testCase.isUnresolved {
 			next.Ranges = []metadata.EpochRange{{First: 41, Last: ceiling, Unresolved: true}}
 		}
-		state := new(stream).buildPlaylistState(next, DefaultDuration)
+		state := newStream(&Node{random: rand.New(rand.NewPCG(1, 1))}, "a").coordinator.buildPlaylistState(next, DefaultDuration)
 		if actual := next.FirstNumber - state.SequenceOffset; actual != testCase.expected || state.SequenceCeiling != actual+ceiling {
 			t.Errorf("%s: media sequence numbers are %d to %d, expected %d and %d more", name, actual, state.SequenceCeiling, testCase.expected, ceiling)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
 
 const (
@@ -130,44 +129,35 @@ func mergeColocatedVoters(previous, next map[cluster.NodeID]cluster.NodeID) map[
 // replaceVoters changes the voters within the epoch. A seal would stop the stream if the metadata store
 // failed before the swap. A holder may count either set until it learns of the new one, so a jump needs a
 // quorum of both until then. The owner's lease outlasts the trust that the previous set has given.
-func (s *stream) replaceVoters() {
-	if s.role != roleOwner || !s.isOpen() || s.transition != nil || !s.canSwap() || !s.node.hasLease() {
+func (co *coordinator) replaceVoters() {
+	s := co.stream
+	if s.role != roleOwner || !s.isOpen() || co.transition != nil || !s.access.canSwap() || !s.node.hasLease() {
 		return
 	}
 	next := s.record
 	if next.PreviousJumpQuorum > 0 {
-		if s.partnerRevision >= next.Revision {
+		if s.detector.partnerRevision >= next.Revision {
 			next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
-			s.updateRecord(next)
+			s.access.updateRecord(next)
 		}
 		return
 	}
 	voters := s.node.voters.getVoters(s.node.membership.GetRoster(), next.Owner.ID, next.Backup.ID)
 	if next.JumpQuorum > 0 && slices.Equal(voters.processes, next.Voters) {
-		s.votersDueAt = time.Time{}
-	} else if s.areVotersDue() {
+		co.votersDueAt = time.Time{}
+	} else if co.areVotersDue() {
 		next.PreviousVoters, next.PreviousJumpQuorum = next.Voters, next.JumpQuorum
 		next.Voters, next.JumpQuorum = voters.processes, countJumpQuorum(len(voters.processes))
 		next.ColocatedVoters = mergeColocatedVoters(next.ColocatedVoters, voters.colocated)
-		s.votersDueAt = time.Time{}
-		s.updateRecord(next)
-	}
-}
-
-// handlePartnerRevision sends a change of the voters to the backup, which may be unable to read it.
-func (s *stream) handlePartnerRevision(revision int64) {
-	s.partnerRevision = max(s.partnerRevision, revision)
-	switch {
-	case s.role == roleOwner && s.record.PreviousJumpQuorum > 0 && s.partnerRevision < s.record.Revision:
-		s.sendActivate(s.record.Backup.ID, &logpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
-	case revision > s.record.Revision && s.access.swap == nil && !s.access.reading:
-		s.requestRead()
+		co.votersDueAt = time.Time{}
+		s.access.updateRecord(next)
 	}
 }
 
 // areVotersDue reports whether outdated voters should be replaced now. A server's loss affects the
 // voters of many streams, so that waits for the next rebalanceAt while both quorums have a spare voter.
-func (s *stream) areVotersDue() bool {
+func (co *coordinator) areVotersDue() bool {
+	s := co.stream
 	n, roster := s.node, s.node.membership.GetRoster()
 	runningCount := 0
 	for _, voter := range s.record.Voters {
@@ -176,10 +166,10 @@ func (s *stream) areVotersDue() bool {
 		}
 	}
 	if runningCount > max(countPairQuorum(s.record), s.record.JumpQuorum) {
-		return s.isRebalanceTime()
+		return co.isRebalanceTime()
 	}
-	if s.votersDueAt.IsZero() { // The delay lets one change cover servers that start or stop together.
-		s.votersDueAt = n.now.Add(voterRenewalDelay + time.Duration(n.random.Int64N(int64(voterRenewalDelay))))
+	if co.votersDueAt.IsZero() { // The delay lets one change cover servers that start or stop together.
+		co.votersDueAt = n.now.Add(voterRenewalDelay + time.Duration(n.random.Int64N(int64(voterRenewalDelay))))
 	}
-	return !n.now.Before(s.votersDueAt)
+	return !n.now.Before(co.votersDueAt)
 }

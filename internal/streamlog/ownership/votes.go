@@ -39,18 +39,18 @@ func countPairQuorum(record metadata.StreamRecord) int {
 }
 
 // getVotedAt returns the last time from which votes exclude a jump for jumpDelay.
-func (s *stream) getVotedAt() time.Time {
-	if countPairQuorum(s.record) <= 0 {
-		return s.node.now
+func (d *failureDetector) getVotedAt() time.Time {
+	if countPairQuorum(d.stream.record) <= 0 {
+		return d.stream.node.now
 	}
-	return s.votes.quorumAt
+	return d.votes.quorumAt
 }
 
 // needsVotes also holds for a while after the lease has returned, so that the votes cover its return
 // even if the record is unreadable.
-func (s *stream) needsVotes() bool {
-	n := s.node
-	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < jumpDelay || !s.isVerified()
+func (d *failureDetector) needsVotes() bool {
+	n := d.stream.node
+	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < jumpDelay || !d.isVerified()
 }
 
 // voteForPair answers the request of a holder.
@@ -65,25 +65,26 @@ func (n *Node) voteForPair(request *logpb.StreamEpoch) *logpb.PairVote {
 }
 
 // handlePairVote ignores a restarted voter, which has forgotten its votes for jumps.
-func (s *stream) handlePairVote(voter metadata.Holder, vote *logpb.PairVote, sentAt time.Time) {
-	index, quorum := slices.Index(s.record.Voters, voter), countPairQuorum(s.record)
+func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.PairVote, sentAt time.Time) {
+	index, quorum := slices.Index(d.stream.record.Voters, voter), countPairQuorum(d.stream.record)
 	if index < 0 || quorum <= 0 {
 		return
 	}
 	if !vote.Granted {
-		s.votes.isRefused = true
+		d.votes.isRefused = true
 		return
 	}
-	s.votes.sentAt[index] = timing.GetLater(s.votes.sentAt[index], sentAt)
-	newestFirst := s.votes.sentAt
+	d.votes.sentAt[index] = timing.GetLater(d.votes.sentAt[index], sentAt)
+	newestFirst := d.votes.sentAt
 	slices.SortFunc(newestFirst[:], func(a, b time.Time) int { return b.Compare(a) })
-	s.votes.quorumAt = newestFirst[quorum-1]
+	d.votes.quorumAt = newestFirst[quorum-1]
 }
 
 // requestJumpVotes asks the voters shortly before the jump is due, because a request ends their votes for the pair.
-func (s *stream) requestJumpVotes() {
-	r, now := s.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 1 || s.hasRunningHolder() {
+func (rc *recoverer) requestJumpVotes() {
+	s := rc.stream
+	r, now := rc.recovery, s.node.now
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 1 || rc.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
@@ -111,9 +112,9 @@ func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request
 	}
 }
 
-func (s *stream) handleJumpVote(from cluster.NodeID, vote *logpb.JumpVote) {
-	if s.recovery != nil && vote.Revision == s.record.Revision {
-		s.recovery.jumpVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
+func (rc *recoverer) handleJumpVote(from cluster.NodeID, vote *logpb.JumpVote) {
+	if rc.recovery != nil && vote.Revision == rc.stream.record.Revision {
+		rc.recovery.jumpVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
 	}
 }
 

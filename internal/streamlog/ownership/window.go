@@ -11,9 +11,9 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// entryKey determines the content of an entry, because one process assigns all numbers of an
+// entryKey determines the content of an entry, because one process assigns all positions of an
 // epoch and never assigns one twice.
-type entryKey struct{ epoch, number uint64 }
+type entryKey struct{ epoch, position uint64 }
 
 type uploadKey struct {
 	broadcastID string
@@ -33,7 +33,7 @@ type entry struct {
 	isUnsynced bool
 	// precedesDamage is segmentlog.Entry.PrecedesDamage.
 	precedesDamage bool
-	// saved is true once the entry is known to be the content of its number. Otherwise the entry
+	// saved is true once the entry is known to be the content of its position. Otherwise the entry
 	// may be an orphan. Only entries that are both durable and saved are served.
 	saved bool
 	// hasReceipt is true if the log may have a receipt of the entry.
@@ -69,37 +69,69 @@ func (e *entry) isIntact() bool {
 // needsBody reports whether e, which may be nil, is neither intact nor being written.
 func (e *entry) needsBody() bool { return !e.isIntact() && (e == nil || !e.isWriting) }
 
-func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.Number} }
+func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.GetPosition()} }
 
-// expiryMark states that all numbers up to number expire at expiresAt at the latest. It lets
-// numbers expire that this server does not store.
+// expiryMark states that all positions up to position expire at expiresAt at the latest. It lets
+// positions expire that this server does not store.
 type expiryMark struct {
-	number    uint64
+	position  uint64
 	expiresAt time.Time
-	// maxExpiresAt bounds what retries of a number that this server lacks add to the retention.
+	// maxExpiresAt bounds what retries of a position that this server lacks add to the retention.
 	maxExpiresAt time.Time
 }
 
 // window indexes the entries of one stream. Numbers expire in ascending order.
 type window struct {
+	stream *stream
+
 	entries        map[entryKey]*entry
-	byNumber       map[uint64]*entry // Served entries.
+	byPosition     map[uint64]*entry // Served entries.
 	byUpload       map[uploadKey]*entry
 	byteCount      int64 // Of all entries.
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
 	pins           expiryPins
-	// unlistedThrough is the highest number whose retention ends within unlistMargin.
+	// unlistedThrough is the highest position whose retention ends within unlistMargin.
 	unlistedThrough uint64
 }
 
-func newWindow() window {
+func newWindow(s *stream) window {
 	return window{
-		entries:  make(map[entryKey]*entry),
-		byNumber: make(map[uint64]*entry),
-		byUpload: make(map[uploadKey]*entry),
+		stream:     s,
+		entries:    make(map[entryKey]*entry),
+		byPosition: make(map[uint64]*entry),
+		byUpload:   make(map[uploadKey]*entry),
 	}
+}
+
+// enterEpoch applies the ranges of the record that has replaced previous.
+func (w *window) enterEpoch(previous metadata.StreamRecord) {
+	s := w.stream
+	now, record := s.node.now, s.record
+	if s.role != roleNone && (!s.isNamedIn(previous) || record.Epoch > previous.Epoch+1) {
+		w.restartRetention()
+	}
+	if record.GetFirstPosition() > w.expiredThrough+1 {
+		w.marks = append(w.marks, expiryMark{record.GetFirstPosition() - 1, now.Add(Retention), now.Add(2 * Retention)})
+	}
+	w.expireThrough(record.ExpiredThrough)
+	for _, e := range w.entries {
+		wasSaved := e.saved
+		if w.reconcileEntry(e); !wasSaved && s.role != roleNone && w.byPosition[e.GetPosition()] == e {
+			s.appender.storeReceipt(e) // The swap has saved it, and the metadata store may lose the record.
+		}
+	}
+	// The first proof after a jump may cause the first delivery of the tail.
+	if position := record.Tail.GetPosition(); mayHaveNewerSegment(previous, position) && !mayHaveNewerSegment(record, position) {
+		w.postponeExpiry(position, now.Add(Retention))
+	}
+}
+
+// restartRetention discards the timers of a server that becomes a holder. It may have missed retries that extend them.
+func (w *window) restartRetention() {
+	w.expiredThrough = min(w.expiredThrough, w.stream.record.ExpiredThrough)
+	w.postponeExpiry(0, w.stream.node.now.Add(Retention))
 }
 
 // addEntry requires that the window has no entry with the same key.
@@ -114,16 +146,16 @@ func (w *window) isDurable(key entryKey) bool {
 }
 
 // mayBeTail reports whether a recovery may close an epoch at e. An entry of an earlier generation must be
-// known to be saved, because a lost epoch may have assigned its number again. A damaged entry counts as
-// absent. One with an I/O error does not, because its number would then be taken for unused.
-func (s *stream) mayBeTail(e *entry) bool {
-	return e.readFailure != readFailureDamage && (e.saved || e.Number > s.node.numberFloor)
+// known to be saved, because a lost epoch may have assigned its position again. A damaged entry counts as
+// absent. One with an I/O error does not, because its position would then be taken for unused.
+func (w *window) mayBeTail(e *entry) bool {
+	return e.readFailure != readFailureDamage && (e.saved || e.GetPosition() > w.stream.node.numberFloor)
 }
 
 // findNewestEntry returns the newest entry of epoch that mayBeTail, or nil.
-func (s *stream) findNewestEntry(epoch uint64) (newest *entry) {
-	for _, e := range s.window.entries {
-		if e.Epoch == epoch && s.mayBeTail(e) && (newest == nil || e.Number > newest.Number) {
+func (w *window) findNewestEntry(epoch uint64) (newest *entry) {
+	for _, e := range w.entries {
+		if e.Epoch == epoch && w.mayBeTail(e) && (newest == nil || e.GetPosition() > newest.GetPosition()) {
 			newest = e
 		}
 	}
@@ -146,7 +178,7 @@ func (w *window) markSaved(now time.Time, key entryKey) {
 
 func (w *window) indexEntry(e *entry) {
 	if e.durable && e.saved {
-		w.byNumber[e.Number] = e
+		w.byPosition[e.GetPosition()] = e
 		w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e
 	}
 }
@@ -154,113 +186,115 @@ func (w *window) indexEntry(e *entry) {
 func (w *window) removeEntry(e *entry) {
 	delete(w.entries, e.getKey())
 	w.byteCount -= int64(e.Size)
-	if w.byNumber[e.Number] == e {
-		delete(w.byNumber, e.Number)
+	if w.byPosition[e.GetPosition()] == e {
+		delete(w.byPosition, e.GetPosition())
 		delete(w.byUpload, uploadKey{e.BroadcastID, e.Index})
 	}
 }
 
-// extendRetention restarts the retention of number and of all later numbers. Repeated calls add
+// extendRetention restarts the retention of position and of all later positions. Repeated calls add
 // at most one Retention.
-func (w *window) extendRetention(now time.Time, number uint64) {
+func (w *window) extendRetention(now time.Time, position uint64) {
 	expiresAt := now.Add(Retention)
-	if e := w.byNumber[number]; e != nil {
+	if e := w.byPosition[position]; e != nil {
 		expiresAt = timing.GetEarlier(expiresAt, e.maxExpiresAt)
-	} else if index := slices.IndexFunc(w.marks, func(mark expiryMark) bool { return mark.number >= number }); index >= 0 {
+	} else if index := slices.IndexFunc(w.marks, func(mark expiryMark) bool { return mark.position >= position }); index >= 0 {
 		expiresAt = timing.GetEarlier(expiresAt, w.marks[index].maxExpiresAt)
 	}
-	w.postponeExpiry(number, expiresAt)
+	w.postponeExpiry(position, expiresAt)
 }
 
-// postponeExpiry keeps number and all later numbers until expiresAt at least.
-func (w *window) postponeExpiry(number uint64, expiresAt time.Time) {
-	for _, e := range w.byNumber {
-		if e.Number >= number {
+// postponeExpiry keeps position and all later positions until expiresAt at least.
+func (w *window) postponeExpiry(position uint64, expiresAt time.Time) {
+	for _, e := range w.byPosition {
+		if e.GetPosition() >= position {
 			e.expiresAt, e.isPostponed = timing.GetLater(e.expiresAt, expiresAt), true
 		}
 	}
 	for index, mark := range w.marks {
-		if mark.number >= number {
+		if mark.position >= position {
 			w.marks[index].expiresAt = timing.GetLater(mark.expiresAt, expiresAt)
 		}
 	}
 }
 
-// findDueNumber returns the highest number whose retention has ended.
-func (w *window) findDueNumber(now time.Time) uint64 {
+// findDuePosition returns the highest position whose retention has ended.
+func (w *window) findDuePosition(now time.Time) uint64 {
 	due := w.expiredThrough
 	if now.Before(w.nextExpiryAt) {
 		return due
 	}
 	w.nextExpiryAt = now.Add(expiryScanInterval)
-	checkExpiry := func(number uint64, expiresAt, maxExpiresAt time.Time) {
+	checkExpiry := func(position uint64, expiresAt, maxExpiresAt time.Time) {
 		if now.After(expiresAt) {
-			due = max(due, w.pins.limitExpiry(now, number, maxExpiresAt))
+			due = max(due, w.pins.limitExpiry(now, position, maxExpiresAt))
 		}
 		if now.Add(unlistMargin).After(expiresAt) {
-			w.unlistedThrough = max(w.unlistedThrough, number)
+			w.unlistedThrough = max(w.unlistedThrough, position)
 		}
 	}
-	for _, e := range w.byNumber {
-		checkExpiry(e.Number, e.expiresAt, e.maxExpiresAt)
+	for _, e := range w.byPosition {
+		checkExpiry(e.GetPosition(), e.expiresAt, e.maxExpiresAt)
 	}
 	for _, mark := range w.marks {
-		checkExpiry(mark.number, mark.expiresAt, mark.maxExpiresAt)
+		checkExpiry(mark.position, mark.expiresAt, mark.maxExpiresAt)
 	}
 	return due
 }
 
 // expireDueEntries applies this server's clock. A backup follows its owner, which knows of every acknowledgement.
 // It outlasts any retry at a silent owner, but must not wait for a new epoch, which may need its disk space.
-func (s *stream) expireDueEntries() {
+func (w *window) expireDueEntries() {
+	s := w.stream
 	now := s.node.now
-	if s.role == roleBackup && !s.partnerRestarted {
+	if s.role == roleBackup && !s.detector.partnerRestarted {
 		now = now.Add(-Retention)
 	}
-	due := s.window.findDueNumber(now)
-	if due > s.window.expiredThrough && s.role != roleNone && s.node.disk.isHealthy(s.node.now) { // A full disk needs the space.
-		due = s.window.excludeListedSegments(now, due)
+	due := w.findDuePosition(now)
+	if due > w.expiredThrough && s.role != roleNone && s.node.disk.isHealthy(s.node.now) { // A full disk needs the space.
+		due = w.excludeListedSegments(now, due)
 	}
-	s.expireThrough(due)
+	w.expireThrough(due)
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
 // clock may have been stepped, so its retention starts again.
-func (s *stream) restoreEntry(header *logpb.StoredSegment, stored segmentlog.Entry) {
+func (w *window) restoreEntry(header *logpb.StoredSegment, stored segmentlog.Entry) {
+	s := w.stream
 	record := logpb.DecodeSegment(header.Segment)
 	restored := newEntry(s.node.now, record, header.Saved)
 	restored.holderEpoch = max(header.HolderEpoch, record.Epoch) // Entries of 074a7c2 have no HolderEpoch.
 	restored.durable, restored.restored, restored.isUnsynced, restored.precedesDamage = true, true, stored.IsUnsynced, stored.PrecedesDamage
 	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
-	s.window.addEntry(restored)
-	// An owner assigns a number only after the previous one is saved.
-	s.window.markSaved(s.node.now, entryKey{record.Epoch, record.Number - 1})
+	w.addEntry(restored)
+	// An owner assigns a position only after the previous one is saved.
+	w.markSaved(s.node.now, entryKey{record.Epoch, record.GetPosition() - 1})
 }
 
-// expireThrough deletes all entries up to number.
-func (s *stream) expireThrough(number uint64) {
-	w := &s.window
-	if number <= w.expiredThrough {
+// expireThrough deletes all entries up to position.
+func (w *window) expireThrough(position uint64) {
+	if position <= w.expiredThrough {
 		return
 	}
-	w.expiredThrough = number
-	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.number <= number })
+	w.expiredThrough = position
+	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.position <= position })
 	for _, e := range w.entries {
-		if !e.isWriting && e.Number <= number {
-			s.deleteEntry(e)
+		if !e.isWriting && e.GetPosition() <= position {
+			w.deleteEntry(e)
 		}
 	}
 }
 
 // reconcileEntry deletes e if it has expired or is an orphan, and marks it as saved if the record
-// has closed its number in its epoch.
-func (s *stream) reconcileEntry(e *entry) {
-	closedRange, found := s.record.FindRange(e.Number)
+// has closed its position in its epoch.
+func (w *window) reconcileEntry(e *entry) {
+	s := w.stream
+	closedRange, found := s.record.FindRange(e.GetPosition())
 	switch {
-	case e.Number <= s.window.expiredThrough:
+	case e.GetPosition() <= w.expiredThrough:
 	case found && closedRange.Epoch == e.Epoch:
 		if !closedRange.Unresolved {
-			s.window.markSaved(s.node.now, e.getKey())
+			w.markSaved(s.node.now, e.getKey())
 		}
 		return
 	case e.Epoch < s.record.Epoch:
@@ -269,6 +303,24 @@ func (s *stream) reconcileEntry(e *entry) {
 		return
 	}
 	if !e.isWriting {
-		s.deleteEntry(e)
+		w.deleteEntry(e)
 	}
+}
+
+// hasOmittedTail reports whether findNewestEntry has omitted an entry of epoch above newest, which may be nil.
+// Like an empty disk, the report of newest then does not show that higher positions are unused.
+func (w *window) hasOmittedTail(epoch uint64, newest *entry) bool {
+	for _, e := range w.entries {
+		if e.Epoch == epoch && !w.mayBeTail(e) && (newest == nil || e.GetPosition() > newest.GetPosition()) {
+			return true
+		}
+	}
+	return false
+}
+
+// retainSegment restarts the retention of position on both holders.
+func (w *window) retainSegment(position uint64) {
+	s := w.stream
+	w.extendRetention(s.node.now, position)
+	s.sendMessage(s.record.Backup.ID, &logpb.Message{Kind: &logpb.Message_Retain{Retain: &logpb.Retain{Position: position}}}, nil)
 }

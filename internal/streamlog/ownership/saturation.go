@@ -18,11 +18,3 @@ func (n *Node) ObserveQueueDelay(now time.Time, delay time.Duration) {
 }
 
 func (n *Node) lacksCPU() bool { return n.now.Before(n.shortage.endsAt) }
-
-// mayPartnerBeSlow reports whether a timeout says nothing about the partner. While this server lacks
-// CPU time, the answer may be in its own queue, and a takeover would add a repair to its load. Only a
-// closed connection or an expired lease counts then. See journal/slow-partners.md.
-func (s *stream) mayPartnerBeSlow() bool {
-	n, partner := s.node, s.getPartner()
-	return n.lacksCPU() && !n.openPeer(partner.ID).disconnected && isRunning(n.membership.GetRoster(), partner)
-}

@@ -1,0 +1,179 @@
+package ownership
+
+import (
+	"cmp"
+	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// broadcastActivity decides when a broadcast may be replaced, when it times out, and when its end is final.
+type broadcastActivity struct {
+	stream *stream
+
+	// lastUploadAt is the last time at which a holder had an unanswered upload of the current broadcast.
+	lastUploadAt time.Time
+	// idleSince is the same, plus the time in which this server could not have received an upload.
+	idleSince time.Time
+	// inheritedTimeoutAt, unless zero, is when the broadcast ends. Otherwise idleSince determines that.
+	inheritedTimeoutAt time.Time
+	// formerOverdueMark is from the last epoch that this server has held, in this process or the previous one.
+	formerOverdueMark overdueMark
+	// returnDeadline, unless zero, is when the end of the broadcast becomes final.
+	returnDeadline time.Time
+}
+
+// getTimeoutAt returns when the broadcast ends unless it uploads.
+func (b *broadcastActivity) getTimeoutAt() time.Time {
+	if b.inheritedTimeoutAt.IsZero() {
+		return b.idleSince.Add(broadcastTimeout)
+	}
+	return b.inheritedTimeoutAt
+}
+
+// overdueMark says that a broadcast was overdue after position, while its holders had no failure.
+type overdueMark struct {
+	epoch, position uint64
+	idleSince       time.Time // Zero if the broadcast was not overdue.
+}
+
+// getOverdueMark returns a mark if the broadcast had stopped uploading before any current failure or change began. The time of
+// that failure then counts as idle time. Otherwise it does not, because it may have kept uploads from this server.
+func (b *broadcastActivity) getOverdueMark() overdueMark {
+	s := b.stream
+	if s.role == roleNone {
+		return b.formerOverdueMark
+	}
+	idleSince, workedUntil := b.getTimeoutAt().Add(-broadcastTimeout), timing.GetEarlier(s.detector.silentSince, s.node.now)
+	if s.coordinator.transition != nil {
+		workedUntil = timing.GetEarlier(workedUntil, s.coordinator.transition.startedAt)
+	}
+	if !s.record.Live || workedUntil.Sub(idleSince) <= b.getBusyTime()+publisherFailoverTime {
+		return overdueMark{}
+	}
+	return overdueMark{s.record.Epoch, s.tail.GetPosition(), idleSince}
+}
+
+// getOverdueTimeoutAt returns the end of a broadcast that is overdue since idleSince, if a failure ends now. A publisher
+// that has resumed during the failure has the time to complete its next segment and to find the owner.
+func (n *Node) getOverdueTimeoutAt(idleSince time.Time, segmentDuration time.Duration) time.Time {
+	return timing.GetLater(idleSince.Add(broadcastTimeout), n.now.Add(cmp.Or(segmentDuration, DefaultDuration)+publisherFailoverTime))
+}
+
+// getIdleTime returns the IdleTime for the successor of the epoch, whose last segment is tail.
+func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.SegmentRecord) (idleTime time.Duration) {
+	s := b.stream
+	idleSince := b.getOverdueMark().idleSince
+	switch {
+	case s.recoverer.recovery != nil:
+		if idleSince = s.recoverer.recovery.getIdleSince(); s.record.BroadcastID == "" { // The epoch has had no upload.
+			idleTime = s.record.IdleTime
+		}
+	case s.role == roleNone:
+		return 0
+	default:
+		idleUntil := s.coordinator.transition.startedAt
+		if reason == ReasonFailover {
+			if idleUntil = timing.GetEarlier(s.detector.silentSince, timing.GetEarlier(idleUntil, b.getTimeoutAt())); s.role == roleBackup {
+				idleUntil = idleUntil.Add(-publisherFailoverTime)
+			}
+		}
+		idleTime = max(idleUntil.Add(broadcastTimeout).Sub(b.getTimeoutAt()), time.Nanosecond)
+	}
+	if idleSince.IsZero() {
+		return idleTime
+	}
+	return max(idleTime, broadcastTimeout-s.node.getOverdueTimeoutAt(idleSince, tail.Duration).Sub(s.node.now))
+}
+
+// getReportedIdleTime returns TailReport.IdleNanos. newest, which may be nil, is this server's newest entry of epoch.
+func (b *broadcastActivity) getReportedIdleTime(epoch uint64, newest *entry) time.Duration {
+	if mark := b.formerOverdueMark; !mark.idleSince.IsZero() && mark.epoch == epoch && (newest == nil || newest.GetPosition() <= mark.position) {
+		return max(b.stream.node.now.Sub(mark.idleSince), 0)
+	}
+	return 0
+}
+
+// getIdleSince returns the latest idleSince that a holder with entries has reported, because the other's disk may be old.
+// It is zero unless each of them has reported one.
+func (r *recovery) getIdleSince() (idleSince time.Time) {
+	for _, report := range r.tailReports {
+		if report.hasEntries || report.mayBeTorn {
+			if report.idleSince.IsZero() {
+				return time.Time{}
+			}
+			idleSince = timing.GetLater(idleSince, report.idleSince)
+		}
+	}
+	return idleSince
+}
+
+// adoptWitnessIdleTime shortens the timeout that a jump has restarted, unless a broadcast has followed that of interrupted.
+func (b *broadcastActivity) adoptWitnessIdleTime(interrupted metadata.EpochRange, report *tailReport) {
+	s := b.stream
+	if report.hasEntries && !report.idleSince.IsZero() && isLastBroadcast(s.record, interrupted.BroadcastID) {
+		tail := s.tail
+		if report.newest != nil {
+			tail = report.newest.SegmentRecord
+		}
+		b.inheritedTimeoutAt = timing.GetEarlier(b.getTimeoutAt(), s.node.getOverdueTimeoutAt(report.idleSince, tail.Duration))
+	}
+}
+
+// discountIdleStall must precede any other effect of a stall of this process that has just ended.
+func (b *broadcastActivity) discountIdleStall(stall time.Duration) {
+	s := b.stream
+	mark := b.getOverdueMark() // silentSince is from before the stall.
+	b.idleSince = timing.GetLater(b.idleSince, timing.GetEarlier(b.idleSince.Add(stall), s.node.now))
+	if !b.inheritedTimeoutAt.IsZero() {
+		b.inheritedTimeoutAt = b.inheritedTimeoutAt.Add(stall)
+	}
+	if s.role != roleNone && !mark.idleSince.IsZero() {
+		b.inheritedTimeoutAt = timing.GetEarlier(b.getTimeoutAt(), s.node.getOverdueTimeoutAt(mark.idleSince, s.tail.Duration))
+	}
+}
+
+// restartIdleTimers follows the change from previous to the current record.
+func (b *broadcastActivity) restartIdleTimers(previous metadata.StreamRecord, previousRole role) {
+	s := b.stream
+	now, record, timeoutAt := s.node.now, s.record, b.getTimeoutAt()
+	isSameBroadcast := record.BroadcastID == previous.BroadcastID
+	if previousRole == roleNone || !isSameBroadcast {
+		b.idleSince = now
+	} else if previousRole == roleBackup && s.role == roleOwner {
+		if b.idleSince = now.Add(publisherFailoverTime); record.HasHeartbeats {
+			b.idleSince = now.Add(heartbeatFailoverTime)
+		}
+	}
+	if previousRole != roleOwner && record.IdleTime > b.getBusyTime() { // Another broadcast could replace it before the change.
+		b.idleSince = now.Add(-record.IdleTime)
+	}
+	b.idleSince = timing.GetLater(b.idleSince, now.Add(resumeGrace-broadcastTimeout))
+	switch {
+	case record.IdleTime == 0:
+		b.inheritedTimeoutAt = time.Time{}
+	case previousRole == roleOwner && isSameBroadcast:
+		b.inheritedTimeoutAt = timing.GetLater(timeoutAt, now.Add(broadcastTimeout-record.IdleTime))
+	default:
+		b.inheritedTimeoutAt = now.Add(broadcastTimeout - record.IdleTime)
+	}
+}
+
+// observeUpload records request if it is an upload of the current broadcast. A node's repetition of
+// a saved request does not count, because it may arrive after the acknowledgement.
+func (b *broadcastActivity) observeUpload(request *Request) {
+	s := b.stream
+	if !request.End && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
+		b.lastUploadAt, b.idleSince, b.inheritedTimeoutAt = s.node.now, s.node.now, time.Time{}
+	}
+}
+
+// getBusyTime returns how long an upload protects the current broadcast from a competitor.
+func (b *broadcastActivity) getBusyTime() time.Duration {
+	s := b.stream
+	if s.tail.BroadcastID == s.record.BroadcastID {
+		return 2 * s.tail.Duration
+	}
+	return 2 * DefaultDuration
+}

@@ -1,0 +1,226 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// coordinator starts the next epoch, and changes the voters of the current one.
+type coordinator struct {
+	stream *stream
+
+	transition  *transition // Nil while no new epoch is needed.
+	rebalanceAt time.Time   // Zero until it is drawn.
+	votersDueAt time.Time   // Zero unless the voters must be replaced soon.
+}
+
+func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {
+	co.transition, co.votersDueAt = nil, time.Time{}
+	if record := co.stream.record; record.Owner != previous.Owner || record.Backup != previous.Backup {
+		co.rebalanceAt = time.Time{}
+	}
+}
+
+// transition is the attempt of this server, the coordinator, to start the next epoch.
+type transition struct {
+	startedAt  time.Time
+	candidates []*candidate
+	// yieldsUntil is zero until isYieldingToOwner first holds.
+	yieldsUntil time.Time
+	// roster is that of the last call of selectHolders.
+	roster *cluster.Roster
+}
+
+func (t *transition) openCandidate(id cluster.NodeID) *candidate {
+	index := slices.IndexFunc(t.candidates, func(c *candidate) bool { return c.holder.ID == id })
+	if index < 0 {
+		index = len(t.candidates)
+		t.candidates = append(t.candidates, &candidate{holder: metadata.Holder{ID: id}})
+	}
+	return t.candidates[index]
+}
+
+// findReason returns why this server must start a new epoch, or reasonNone.
+func (co *coordinator) findReason() Reason {
+	s := co.stream
+	switch {
+	case s.role == roleOwner && !s.record.Live && len(s.requests.queued) == 0 && s.window.expiredThrough+1 >= s.record.GetFirstPosition():
+		return ReasonRetire
+	case s.sealReason != reasonNone && s.sealReason != ReasonRetire:
+		return s.sealReason
+	case s.recoverer.recovery != nil:
+		return s.recoverer.findRecoveryReason()
+	case s.role != roleNone && s.detector.hasPartnerFailed():
+		return ReasonFailover
+	case s.role != roleNone && (!s.node.canHold() || co.mustSucceedOwner()):
+		return ReasonHandover
+	case s.sealReason == ReasonRetire || s.requests.findBroadcastChange() != nil || s.activity.isFinalEndDue() || (s.requests.bitrateChange.bitrateBps != 0 && s.appender.pending == nil):
+		return ReasonBroadcast
+	case s.recoverer.resolution != nil && s.appender.pending == nil:
+		return ReasonResolve
+	case co.isRebalanceDue():
+		return ReasonRebalance
+	}
+	return reasonNone
+}
+
+// mustSucceedOwner reports whether only this backup can start the epoch that its owner needs. After an outage
+// of the metadata store, the owner gets jumpDelay to renew its lease too.
+func (co *coordinator) mustSucceedOwner() bool {
+	s := co.stream
+	return s.detector.partnerNeedsSuccessor && s.node.now.Sub(s.node.isolation.isolatedAt) > jumpDelay
+}
+
+// advanceTransition runs the steps of a takeover in their safe order: seal, copy the tail to both
+// new holders, swap the record. enterEpoch then exposes the tail.
+//
+// A seal cannot be undone, so it waits until the metadata store and two servers have answered. A
+// server that is cut off therefore seals nothing, and neither does a false suspicion while the
+// metadata store is down or full.
+func (co *coordinator) advanceTransition() {
+	s := co.stream
+	reason := co.findReason()
+	if reason == reasonNone {
+		co.transition = nil
+		return
+	}
+	if co.transition == nil {
+		co.transition = &transition{startedAt: s.node.now}
+		s.access.ensureRecentRecord()
+	}
+	if s.access.swap != nil {
+		return
+	}
+	if s.role != roleNone && !s.access.reading && (reason == ReasonFailover || s.sealReason != reasonNone) {
+		s.access.scheduleRead(pingInterval) // Each answer is a proof, which the partner no longer gives.
+	}
+	if s.record.IsReadOnly && s.sealReason == reasonNone {
+		s.access.ensureRecentRecord()
+		return
+	}
+	if reason == ReasonRetire {
+		if s.access.ensureRecentRecord() && s.access.canSwap() {
+			s.sealEpoch(reason)
+			s.access.startSwap(co.buildRetiredRecord(), reason, nil)
+		}
+		return
+	}
+	if co.isMetadataSilent() {
+		// Each prepared server polls the record, so a server that cannot swap prepares no more.
+		s.access.ensureRecentRecord()
+		return
+	}
+	if s.sealReason == reasonNone {
+		owner, backup := co.selectHolders(nil)
+		if owner == nil {
+			s.access.scheduleRead(recordRecheckDelay)
+			return
+		}
+		if !s.access.ensureRecentRecord() || co.isYieldingToOwner(reason, backup) {
+			return
+		}
+		s.sealEpoch(reason)
+	}
+	tail := co.getUnsavedTail()
+	owner, backup := co.selectHolders(tail)
+	if owner == nil {
+		s.access.scheduleRead(recordRecheckDelay)
+	} else if s.access.canSwap() {
+		var prepared []*candidate
+		for _, c := range co.transition.candidates {
+			if c.stateID != 0 {
+				prepared = append(prepared, new(*c)) // A later answer may follow the swap.
+			}
+		}
+		s.access.startSwap(co.buildRecord(reason, tail, owner.holder, backup.holder), reason, prepared)
+	}
+}
+
+// isMetadataSilent reports whether the metadata store has left the current transition waiting.
+func (co *coordinator) isMetadataSilent() bool {
+	s := co.stream
+	isWaiting := s.access.reading || s.access.answeredAt.IsZero()
+	return isWaiting && s.node.now.Sub(timing.GetLater(co.transition.startedAt, s.access.answeredAt)) > cutOffDelay
+}
+
+// getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to
+// be on two servers, or nil.
+func (co *coordinator) getUnsavedTail() *unsavedEntry {
+	s := co.stream
+	if s.recoverer.recovery != nil {
+		return s.recoverer.recovery.findLongestTail()
+	}
+	if s.sealReason == ReasonResolve {
+		return s.recoverer.resolution.tail
+	}
+	if s.appender.pending != nil && s.appender.pending.replicating {
+		return s.appender.pending
+	}
+	return nil
+}
+
+// selectHolders returns two prepared servers that store tail, or nil and nil.
+func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candidate) {
+	s := co.stream
+	n, t := s.node, co.transition
+	t.roster = n.membership.GetRoster()
+	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID {
+		return n.backups.getCandidates(t.roster, ownerID).rankBackups(s.name)
+	}
+	preferred := co.listPreferredHolders()
+	owners := append(slices.Clone(preferred), n.self.ID)
+	if !n.canHold() {
+		owners = append(owners, getRanking(n.self.ID)...)
+	}
+	if owner = co.selectCandidate(owners, tail); owner == nil {
+		return nil, nil
+	}
+
+	ownerMember, _ := t.roster.GetMember(owner.holder.ID)
+	isAllowed := newBackupFilter(t.roster, ownerMember)
+	backups := slices.DeleteFunc(preferred, func(id cluster.NodeID) bool {
+		member, found := t.roster.GetMember(id)
+		return !found || !isAllowed(member)
+	})
+	var suspected []cluster.NodeID
+	for _, id := range getRanking(owner.holder.ID) {
+		switch {
+		case slices.Contains(backups, id):
+		case n.isSuspected(id) || (s.role != roleNone && id == s.getPartner().ID):
+			suspected = append(suspected, id)
+		default:
+			backups = append(backups, id)
+		}
+	}
+	backups = append(backups, suspected...)
+	if co.findReason() == ReasonRebalance && co.isRegionMoveDue() {
+		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
+	}
+	if backup = co.selectCandidate(backups, tail); backup == nil {
+		return nil, nil
+	}
+	return owner, backup
+}
+
+// listPreferredHolders returns the responsive servers that probably store the window.
+func (co *coordinator) listPreferredHolders() []cluster.NodeID {
+	s := co.stream
+	var ids []cluster.NodeID
+	if s.recoverer.recovery != nil {
+		for _, id := range []cluster.NodeID{s.record.Owner.ID, s.record.Backup.ID} {
+			if s.recoverer.recovery.tailReports[id] != nil {
+				ids = append(ids, id)
+			}
+		}
+	} else if s.role != roleNone {
+		ids = append(ids, s.node.self.ID)
+		if !s.detector.hasPartnerFailed() || (s.detector.partnerRestarted && !s.node.isSuspected(s.getPartner().ID)) {
+			ids = append(ids, s.getPartner().ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,131 @@
+package ownership
+
+import (
+	"cmp"
+	"slices"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
+const maxEndedBroadcasts = 256
+
+// buildRecord closes the current epoch at its tail and opens the next one.
+func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, backup metadata.Holder) metadata.StreamRecord {
+	s := co.stream
+	previous := s.record
+	next := previous
+	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
+	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
+	voters := s.node.voters.getVoters(co.transition.roster, owner.ID, backup.ID)
+	next.Voters, next.JumpQuorum, next.ColocatedVoters = voters.processes, countJumpQuorum(len(voters.processes)), voters.colocated
+	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
+	if reason == ReasonJump && len(s.recoverer.recovery.tailReports) < 2 {
+		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
+		next.RemovedHolders = s.recoverer.collectStopEvidence().RemovedHolders
+	}
+	if unsaved != nil && reason != ReasonResolve {
+		next.Tail = unsaved.SegmentRecord
+	}
+	next.IdleTime = s.activity.getIdleTime(reason, next.Tail)
+	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
+	next.Ranges = slices.Clone(previous.Ranges)
+	if next.Tail.Number > previous.Tail.Number {
+		next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: previous.FirstNumber, Last: next.Tail.Number})
+	}
+	if reason == ReasonResolve {
+		s.recoverer.resolution.applyTo(&next)
+	}
+	// Disks may be rolled back, so only a seal in memory proves that higher numbers are unused.
+	if s.recoverer.recovery != nil && previous.BroadcastID != "" {
+		if reason == ReasonJump {
+			next.Ranges = append(next.Ranges, s.recoverer.buildUnresolvedRange(next.FirstNumber))
+			endBroadcast(&next) // Its new uploads cannot be told from retries.
+		}
+		next.FirstNumber = previous.Ceiling + 1
+	}
+	floor := s.node.numberFloor // A restored record may be older than the lost ones.
+	next.Epoch, next.FirstNumber = max(next.Epoch, floor+1), max(next.FirstNumber, floor+1)
+	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
+	if next.IsUnsealed = s.recoverer.recovery != nil || s.isVacant(); next.IsUnsealed {
+		next.FirstNumber = max(next.FirstNumber, previous.ColdStartFloor+1)
+	}
+
+	duration := next.Tail.Duration
+	if s.requests.bitrateChange.bitrateBps != 0 {
+		next.BitrateBps, next.AwaitsSegment = s.requests.bitrateChange.bitrateBps, false
+	}
+	if change := s.requests.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
+		next.Run = s.requests.buildRunMark(change)
+		if change.CancelsStart {
+			next.BroadcastID = ""
+		}
+		endBroadcast(&next)
+		if next.Live, next.IdleTime = !change.End, 0; next.Live {
+			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, s.requests.getBitrate(change), change.Duration
+			next.HasHeartbeats, next.AwaitsSegment = change.Open, change.Open && !previous.GetLocation().Live
+		}
+	}
+	if next.BroadcastID != "" {
+		next.Ceiling = max(next.Ceiling, next.FirstNumber+countReservedNumbers(duration))
+	}
+
+	if s.isNamedIn(previous) { // Another server knows of no retried upload.
+		next.ExpiredThrough = max(next.ExpiredThrough, s.window.expiredThrough)
+	}
+	next.ExpiredThrough = min(next.ExpiredThrough, next.FirstNumber-1)
+	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
+	next.Playlist = co.buildPlaylistState(next, duration)
+	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
+	next.FormerLeaseGroups = listFormerLeaseGroups(previous, next)
+	return next
+}
+
+func (co *coordinator) buildRetiredRecord() metadata.StreamRecord {
+	retired := co.stream.record
+	retired.Epoch++
+	endBroadcast(&retired)
+	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
+	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
+	retired.ColocatedVoters, retired.FormerLeaseGroups = nil, nil
+	return retired
+}
+
+// listFormerHolders keeps each server until all numbers that it may store have expired. Its copy may be the only one.
+func listFormerHolders(previous, next metadata.StreamRecord) (ids []cluster.NodeID, lastNumbers map[cluster.NodeID]uint64) {
+	if len(next.Ranges) == 0 {
+		return nil, nil
+	}
+	lastNumbers = make(map[cluster.NodeID]uint64)
+	for _, id := range append([]cluster.NodeID{previous.Owner.ID, previous.Backup.ID}, previous.FormerHolders...) {
+		lastNumber := cmp.Or(previous.FormerLastNumbers[id], next.FirstNumber-1)
+		if id != next.Owner.ID && id != next.Backup.ID && !slices.Contains(ids, id) && lastNumber > next.ExpiredThrough {
+			ids, lastNumbers[id] = append(ids, id), lastNumber
+		}
+	}
+	return ids, lastNumbers
+}
+
+// endBroadcast tombstones the current broadcast of record, if it has one.
+func endBroadcast(record *metadata.StreamRecord) {
+	if record.BroadcastID != "" {
+		appendEnd(record, metadata.HashBroadcastID(record.BroadcastID))
+		record.BroadcastID = ""
+	}
+}
+
+func appendEnd(record *metadata.StreamRecord, hash uint64) {
+	others := slices.DeleteFunc(slices.Clone(record.EndedBroadcasts), func(other uint64) bool { return other == hash })
+	record.EndedBroadcasts = append(others[max(len(others)+1-maxEndedBroadcasts, 0):], hash)
+}
+
+func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
+	return slices.Contains(record.EndedBroadcasts, metadata.HashBroadcastID(broadcastID))
+}
+
+// isLastBroadcast reports whether broadcastID has ended, and no other has started since.
+func isLastBroadcast(record metadata.StreamRecord, broadcastID string) bool {
+	count := len(record.EndedBroadcasts)
+	return record.BroadcastID == "" && count > 0 && record.EndedBroadcasts[count-1] == metadata.HashBroadcastID(broadcastID)
+}
