@@ -56,7 +56,7 @@ func (w *worker) probeLag(ctx context.Context) {
 	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
 		w.meter.recordLag(at)
 		switch now := w.clock.GetElapsed(); {
-		case w.hasRaidJoins(at):
+		case w.hasRaidJoins(at) || w.hasResumes(at):
 			processorCount = processorLimit
 		case now-at > maxProbeLag:
 			processorCount, laggedAt = processorCount+1, now
@@ -79,4 +79,15 @@ func (w *worker) hasRaidJoins(at time.Duration) bool {
 		return event.Type == workload.EventRaid && (w.isRaidWorker() || event.FromStream != workload.None) &&
 			at >= event.At-processorHoldTime && at <= event.At+event.Over+processorHoldTime
 	})
+}
+
+// hasResumes reports whether an outage may displace viewers within processorHoldTime of at. All of them then dial at once.
+func (w *worker) hasResumes(at time.Duration) bool {
+	return slices.ContainsFunc(w.scenario.Events, func(event workload.Event) bool {
+		return isOutage(&event) && at >= event.At-processorHoldTime && at <= event.At+event.RestartAfter+2*outageEffectTime
+	})
+}
+
+func isOutage(event *workload.Event) bool {
+	return event.Type == workload.EventKill || event.Type == workload.EventPause
 }

@@ -268,8 +268,7 @@ const outageEffectTime = 6 * time.Second
 func findRecentOutage(scenario *workload.Scenario, at time.Duration) int {
 	for index := len(scenario.Events) - 1; index >= 0; index-- {
 		event := &scenario.Events[index]
-		isOutage := event.Type == workload.EventKill || event.Type == workload.EventPause
-		if isOutage && event.At <= at && at <= event.At+outageEffectTime {
+		if isOutage(event) && event.At <= at && at <= event.At+outageEffectTime {
 			return index
 		}
 	}

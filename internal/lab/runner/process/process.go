@@ -88,6 +88,7 @@ func (c *Child) ReadCPUTime() time.Duration {
 func (c *Child) KillProcess() {
 	if !c.HasExited() {
 		c.killed.Store(true)
+		moveToOwnCores(c.process.Pid)
 		_ = c.process.Kill() // It fails only if the child has exited meanwhile.
 	}
 	<-c.process.Exited
