@@ -13,6 +13,9 @@ import (
 // admitViewer starts the replica if necessary, and attaches the session to a new slot.
 func (s *Session) admitViewer(ctx context.Context) error {
 	service, options := s.service, &s.service.options
+	if s.isResume() && !s.isReservation {
+		options.Scheduler.RecordResume()
+	}
 	hasAdmissionHold := s.kind == placement.ViewerNew && options.Router.HasWaitingViewers(s.getRegion())
 	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
 		return causeFull

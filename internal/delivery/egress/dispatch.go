@@ -19,6 +19,7 @@ const (
 // dispatchWaiters wakes one batch, and schedules the next. Like the functions that it calls, it requires s.mu.
 func (s *Scheduler) dispatchWaiters(now time.Duration) {
 	defer s.armTimer(now)
+	s.applyRecoveryOrder(now)
 	s.expireWaiters(now)
 	for wokenCount := 1; !s.isWaitingForCPU() && (s.wakeTimedOut(now) || s.grantNext(now)); wokenCount++ {
 		if wokenCount == batchSize && s.cpuQueue != nil {

@@ -39,6 +39,7 @@ const (
 	// newWindowShareGrowth is the most that Queue.newWindowShare rises in a second. The required rate of a repair falls
 	// with the missing bytes in its last seconds, even if it is late. Its first estimate may also be too high.
 	newWindowShareGrowth = 0.01
+	never                = time.Duration(math.MaxInt64)
 )
 
 // Grant lets Count transfers of Item start.
@@ -73,8 +74,11 @@ type Queue[T any] struct {
 	backgroundReadyAt time.Duration
 	windowReadyAt     time.Duration
 	newWindowReadyAt  time.Duration
-	idleAt            time.Duration // The last time at which the Queue was empty.
-	windowGrantCount  int           // Since the last repair grant.
+	// repairLimitBps, unless 0, is the rate of the bucket repairReadyAt. No catch-up starts before catchUpReadyAt.
+	repairLimitBps                int64
+	repairReadyAt, catchUpReadyAt time.Duration
+	idleAt                        time.Duration // The last time at which the Queue was empty.
+	windowGrantCount              int           // Since the last repair grant.
 }
 
 // NewQueue returns an empty Queue for a link with a payload capacity of capacityBps.
@@ -112,6 +116,30 @@ func (q *Queue[T]) SetRequiredRates(now time.Duration, copyBps, repairBps int64)
 	if debt := q.newWindowReadyAt - now; debt > 0 && q.newWindowShare > previousShare { // The bucket now fills faster.
 		q.newWindowReadyAt = now + time.Duration(float64(debt)*previousShare/q.newWindowShare)
 	}
+}
+
+// LimitRepair keeps ClassRepair to limitBps, which must be positive, also on an idle link.
+func (q *Queue[T]) LimitRepair(now time.Duration, limitBps int64) {
+	if debt := q.repairReadyAt - now; debt > 0 && limitBps != q.repairLimitBps {
+		q.repairReadyAt = now + time.Duration(float64(debt)*float64(q.repairLimitBps)/float64(limitBps))
+	}
+	q.repairLimitBps = limitBps
+}
+
+// DeferCatchUp starts no ClassCatchUp transfer before until.
+func (q *Queue[T]) DeferCatchUp(until time.Duration) { q.catchUpReadyAt = until }
+
+// getReadyTime returns when the limit of class lets its next item start, or never if it has none.
+func (q *Queue[T]) getReadyTime(class Class) time.Duration {
+	switch {
+	case q.CountItems(class) == 0:
+		return never
+	case class == ClassCatchUp:
+		return q.catchUpReadyAt
+	case class == ClassRepair:
+		return q.repairReadyAt
+	}
+	return 0
 }
 
 // Push adds item, whose Count must be positive. Call Pop afterwards.
@@ -190,12 +218,12 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 		q.firstReadyAt += cost * time.Duration(count)
 		return q.grantItem(now, item, count), true
 	}
-	if q.hasBackground() && q.backgroundReadyAt <= now {
+	if q.getBackgroundTime() <= now && q.backgroundReadyAt <= now {
 		item := q.getNextItem(q.chooseBackgroundClass(now))
 		q.backgroundReadyAt = q.debitShare(now, q.backgroundReadyAt, item.Bytes, q.backgroundShare)
 		return q.grantItem(now, item, 1), true
 	}
-	if q.linkReadyAt > now {
+	if q.getPacedTime() > now {
 		return Grant[T]{}, false
 	}
 	item := q.getNextItem(q.choosePacedClass(now))
@@ -216,12 +244,9 @@ func (q *Queue[T]) PopItem(now time.Duration, item *Item[T]) (Grant[T], bool) {
 
 // GetNextPopTime returns when Pop can next succeed, and false if the Queue is empty.
 func (q *Queue[T]) GetNextPopTime(now time.Duration) (time.Duration, bool) {
-	next := q.linkReadyAt
+	next := min(q.getPacedTime(), max(q.getBackgroundTime(), q.backgroundReadyAt))
 	if len(q.heaps[ClassFirst]) > 0 {
 		next = min(next, q.firstReadyAt)
-	}
-	if q.hasBackground() {
-		next = min(next, q.backgroundReadyAt)
 	}
 	for _, items := range q.heaps {
 		if len(items) > 0 {
@@ -246,24 +271,30 @@ func (q *Queue[T]) getFirstShare(now time.Duration) float64 {
 	return firstShare
 }
 
-func (q *Queue[T]) hasBackground() bool {
-	return q.CountItems(ClassWindow)+q.CountItems(ClassRepair) > 0
+// getBackgroundTime returns when a window fetch or a repair is ready.
+func (q *Queue[T]) getBackgroundTime() time.Duration {
+	return min(q.getReadyTime(ClassWindow), q.getReadyTime(ClassRepair))
 }
 
-// choosePacedClass returns the class that gets the next link time. The Queue must not be empty.
+// getPacedTime returns when the link is free for a ready item.
+func (q *Queue[T]) getPacedTime() time.Duration {
+	return max(q.linkReadyAt, min(q.getReadyTime(ClassLive), q.getReadyTime(ClassFirst), q.getReadyTime(ClassCatchUp), q.getBackgroundTime()))
+}
+
+// choosePacedClass returns the class that gets the next link time. An item must be ready.
 func (q *Queue[T]) choosePacedClass(now time.Duration) Class {
 	for _, class := range []Class{ClassLive, ClassFirst, ClassCatchUp} {
-		if q.CountItems(class) > 0 {
+		if q.getReadyTime(class) <= now {
 			return class
 		}
 	}
 	return q.chooseBackgroundClass(now)
 }
 
-// chooseBackgroundClass returns ClassWindow or ClassRepair, one of which must have an item.
+// chooseBackgroundClass returns ClassWindow or ClassRepair, one of which must be ready.
 func (q *Queue[T]) chooseBackgroundClass(now time.Duration) Class {
 	switch {
-	case q.CountItems(ClassRepair) == 0:
+	case q.getReadyTime(ClassRepair) > now:
 		return ClassWindow
 	case q.CountItems(ClassWindow) > 0 && q.windowGrantCount < windowGrantsPerRepair && q.windowReadyAt <= now &&
 		(q.newWindowReadyAt <= now || q.getNextItem(ClassWindow).IsContinuation):
@@ -281,6 +312,9 @@ func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[
 	grant := Grant[T]{Item: item, Count: count, Overdue: item.Deadline <= now}
 	if !grant.IsExpired() {
 		q.debitLink(now, q.computeLinkTime(item.Bytes)*time.Duration(count))
+		if item.Class == ClassRepair && q.repairLimitBps > 0 {
+			q.repairReadyAt = max(q.repairReadyAt, now-MaxPopDelay) + time.Duration(8*float64(item.Bytes)/float64(q.repairLimitBps)*float64(time.Second))
+		}
 	}
 	q.waitingBytes[item.Class] -= item.Bytes * count
 	if item.Count -= count; item.Count == 0 {
@@ -296,7 +330,7 @@ func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassCa
 // larger, so that a late timer costs no throughput.
 func (q *Queue[T]) limitCredit(now time.Duration) {
 	credit := MaxPopDelay
-	if q.itemCount == 0 {
+	if q.itemCount == 0 || q.getReadyTime(ClassRepair) > now && q.itemCount == q.CountItems(ClassRepair) { // A paced repair leaves the link idle.
 		credit, q.idleAt = idleBurst, now
 	}
 	q.linkReadyAt = max(q.linkReadyAt, now-credit)

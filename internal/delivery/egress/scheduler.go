@@ -62,6 +62,7 @@ type Scheduler struct {
 	windowRate           decayingRate
 	chargedRate          decayingRate
 	repairBytes          int64 // Granted since New.
+	repairPaceBps        int64 // 0 before the first SetReservedRates.
 	loan                 loan
 	timer                *time.Timer
 	timerDue             time.Duration
@@ -101,6 +102,7 @@ func (s *Scheduler) SetReservedRates(liveBps, repairBps int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.SetReservedRates(liveBps, repairBps)
+	s.repairPaceBps = max(int64(repairPaceFactor*float64(repairBps)), int64(minBackgroundShare*float64(s.queue.capacityBps)), 1)
 }
 
 // SetRequiredRates is Queue.SetRequiredRates. Of the declared copyBps it counts only the recent rate of ChargeBytes.

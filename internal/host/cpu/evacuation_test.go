@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestEvacuatedViewersDoNotTimeOutAtARunningServer(t *testing.T) {
@@ -20,7 +19,7 @@ func TestEvacuatedViewersDoNotTimeOutAtARunningServer(t *testing.T) {
 		waitingCount = viewerCount
 		for range client.DefaultStallTimeout / probeInterval {
 			for range waitingCount {
-				monitor.queue.SubmitTask(ClassHandshake, func() { waitingCount-- })
+				monitor.queue.SubmitTask(ClassHandshake, func() { waitingCount--; monitor.queue.RecordResume() })
 				monitor.queue.RunTurn()
 			}
 			monitor.recordProbe(probeDelay)
@@ -31,9 +30,7 @@ func TestEvacuatedViewersDoNotTimeOutAtARunningServer(t *testing.T) {
 		t.Fatalf("%d of %d viewers timed out at an idle server, expected 0", count, viewerCount)
 	}
 	count := countTimeouts(MinQueueDelay)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if count > 0 {
-			t.Errorf("%d of %d viewers had no handshake after %v, expected 0", count, viewerCount, client.DefaultStallTimeout)
-		}
-	})
+	if count > 0 {
+		t.Errorf("%d of %d viewers had no handshake after %v, expected 0", count, viewerCount, client.DefaultStallTimeout)
+	}
 }

@@ -25,7 +25,12 @@ const (
 	minDelayedCount = windowLength * 2 / 3
 	// maxHandshakeLimit handshakes in one probe interval need about 50 cores.
 	maxHandshakeLimit = 4096
+	// recoveryMask selects the intervals in which a resume and a queue must coincide for Queue.IsRecovering.
+	recoveryMask = 1<<(windowLength/4) - 1
 )
+
+// maxDeliveryBacklog is how long handshakes may keep admitted viewers waiting.
+const maxDeliveryBacklog = timeouts.SegmentDuration / 2
 
 // Monitor probes the scheduler while Run is active.
 type Monitor struct {
@@ -37,9 +42,11 @@ type Monitor struct {
 	probe                    atomic.Pointer[probe] // Nil before Run.
 
 	// Run owns the fields below. The intervals have one bit for each probe interval, the newest lowest.
-	delayedIntervals, limitedIntervals uint64
-	handshakeLimit                     int64
-	warningLog                         rate.Sometimes
+	delayedIntervals, limitedIntervals, resumeIntervals uint64
+	// deliveryBacklog is the time for which deliveries have waited without a break, and pausedTime the time without a handshake.
+	deliveryBacklog, pausedTime time.Duration
+	handshakeLimit              int64
+	warningLog                  rate.Sometimes
 }
 
 // probe is the outstanding probe.
@@ -101,7 +108,8 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
 	}
 	m.adjustHandshakeLimit(isLate || isSaturated && hasDeliveries)
-	if m.limitedIntervals <<= intervalCount; m.queue.LimitHandshakes(m.handshakeLimit) {
+	limit := m.orderHandshakes(intervalCount, delay, hasDeliveries)
+	if m.limitedIntervals <<= intervalCount; m.queue.LimitHandshakes(limit) {
 		m.limitedIntervals |= 1
 	}
 	isCongested := isSaturated || m.limitedIntervals&windowMask != 0
@@ -119,4 +127,25 @@ func (m *Monitor) adjustHandshakeLimit(hasQueue bool) {
 	} else {
 		m.handshakeLimit = min(m.handshakeLimit*2, maxHandshakeLimit)
 	}
+}
+
+// orderHandshakes lets resumes delay admitted viewers by up to maxDeliveryBacklog, and returns the limit of the other
+// handshakes. Beyond that backlog only one starts in each maxDeliveryBacklog.
+func (m *Monitor) orderHandshakes(intervalCount int, delay time.Duration, hasDeliveries bool) (limit int64) {
+	resumes, elapsed := &m.queue.resumes, time.Duration(intervalCount)*probeInterval
+	if m.deliveryBacklog += elapsed; m.queue.hasEmptiedDeliveries.Swap(false) || !hasDeliveries {
+		m.deliveryBacklog = 0
+	}
+	isOverdue := max(m.deliveryBacklog, delay) >= maxDeliveryBacklog
+	resumes.isSuspended.Store(isOverdue)
+	if m.resumeIntervals <<= intervalCount; resumes.wasUsed.Swap(false) || isOverdue && m.resumeIntervals&recoveryMask != 0 && resumes.count.Load() > 0 {
+		m.resumeIntervals |= 1
+	}
+	resumes.isRecovering.Store(m.resumeIntervals&recoveryMask != 0 && m.delayedIntervals&recoveryMask != 0)
+	if m.pausedTime += elapsed; isOverdue && m.pausedTime < maxDeliveryBacklog {
+		return 0
+	}
+	resumes.expireCredits(intervalCount)
+	m.pausedTime = 0
+	return m.handshakeLimit
 }

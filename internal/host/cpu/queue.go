@@ -29,8 +29,11 @@ type Queue struct {
 	submitted chan struct{}
 	delayed   chan struct{} // Signals ScaleProcessors.
 	tasks     [classCount]chan func()
-	// handshakeTurnCount is the number of turns that ClassHandshake may still take.
+	// handshakeTurnCount is the number of turns that ClassHandshake may still take without a credit of resumes.
 	handshakeTurnCount atomic.Int64
+	resumes            resumeCredits
+	// hasEmptiedDeliveries is true if a turn since the last probe has left no waiting delivery.
+	hasEmptiedDeliveries atomic.Bool
 }
 
 // NewQueue returns a Queue whose tasks run while Run is active.
@@ -92,8 +95,14 @@ func (q *Queue) Run(ctx context.Context) error {
 
 // RunTurn is what Run does whenever a processor is idle. A test calls it instead, to model a CPU in virtual time.
 func (q *Queue) RunTurn() {
-	q.runTask(ClassDelivery)
-	if q.HasTask(ClassHandshake) && q.handshakeTurnCount.Add(-1) >= 0 {
+	if q.runTask(ClassDelivery); !q.HasTask(ClassDelivery) {
+		q.hasEmptiedDeliveries.Store(true)
+	}
+	resumeCount := 0
+	for ; resumeCount < resumesPerTurn && q.HasTask(ClassHandshake) && q.resumes.takeCredit(); resumeCount++ {
+		q.runTask(ClassHandshake)
+	}
+	if resumeCount == 0 && q.HasTask(ClassHandshake) && q.handshakeTurnCount.Add(-1) >= 0 {
 		q.runTask(ClassHandshake)
 	}
 }

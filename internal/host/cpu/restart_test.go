@@ -13,6 +13,8 @@ import (
 type sharedCore struct {
 	monitors       []*Monitor
 	handshakeCount int
+	// hasResumes is true if each handshake is followed by the request of a displaced viewer.
+	hasResumes bool
 	// backlog is the CPU time of the work that waits.
 	backlog, maxBacklog time.Duration
 }
@@ -30,9 +32,13 @@ func (c *sharedCore) runProbeInterval(deliveryTime time.Duration) (handshakeCoun
 	const handshakeTime = 800 * time.Microsecond
 	c.handshakeCount = 0
 	for _, monitor := range c.monitors {
+		countBefore := c.handshakeCount
 		for range probeInterval / handshakeTime {
 			monitor.queue.SubmitTask(ClassHandshake, func() { c.handshakeCount++ })
 			monitor.queue.RunTurn()
+		}
+		for index := countBefore; c.hasResumes && index < c.handshakeCount; index++ {
+			monitor.queue.RecordResume()
 		}
 	}
 	c.backlog = max(c.backlog+deliveryTime+time.Duration(c.handshakeCount)*handshakeTime-probeInterval, 0)
@@ -48,6 +54,7 @@ func (c *sharedCore) runProbeInterval(deliveryTime time.Duration) (handshakeCoun
 func simulateReturn(t *testing.T, displacedPercent, loadPercent int) (returnTime, maxDelay time.Duration) {
 	const serverCount, viewerCount, timeout = 4, 8000, 5 * time.Minute
 	core := newSharedCore(serverCount)
+	core.hasResumes = true
 	for servedCount := viewerCount * (100 - displacedPercent) / 100; servedCount < viewerCount; returnTime += probeInterval {
 		if returnTime > timeout {
 			t.Fatalf("%d of %d viewers are served after %v at a load of %d%%", servedCount, viewerCount, timeout, loadPercent)
@@ -102,9 +109,7 @@ func TestRefusedJoinsDelayNoAdmittedViewerOnBusyCores(t *testing.T) {
 		t.Fatalf("joins delayed deliveries by %v with spare CPU time, expected at most %v", delay, timeouts.SegmentDuration)
 	}
 	delay := measureDelay(95)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if delay > timeouts.SegmentDuration {
-			t.Errorf("joins delayed deliveries by %v, expected at most %v", delay, timeouts.SegmentDuration)
-		}
-	})
+	if delay > timeouts.SegmentDuration {
+		t.Errorf("joins delayed deliveries by %v, expected at most %v", delay, timeouts.SegmentDuration)
+	}
 }
