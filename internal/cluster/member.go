@@ -34,6 +34,8 @@ type Member struct {
 	BootID      BootID      `json:"boot_id"`
 	// PublicURL is the base URL for clients, without a trailing slash.
 	PublicURL string `json:"public_url"`
+	// PriorityURL, unless it is "", replaces PublicURL for uploads.
+	PriorityURL string `json:"priority_url,omitempty"`
 	// PeerAddress is the host:port for other nodes.
 	PeerAddress string `json:"peer_address"`
 	// FailureDomain is the setting failure-domain. GetFailureDomain applies its default.

@@ -31,6 +31,8 @@ type Node struct {
 	Longitude float64 `help:"Longitude of the region in degrees."`
 
 	PublicURL      string   `help:"Base URL at which clients reach this node."`
+	PriorityListen string   `help:"Address of a second listener, for publishers and operators. Its TLS handshakes do not wait behind those of viewers."`
+	PriorityURL    string   `help:"Base URL of priority-listen, which a server names in upload_urls. Default: public-url."`
 	TrustedProxies []string `help:"Addresses or prefixes of the proxies whose X-Forwarded-For header is trusted."`
 
 	MaxSegmentBytes int `help:"Size limit of one upload." default:"16777216"`
@@ -123,6 +125,7 @@ func (n Node) checkNode() error {
 		checkAddress("peer-address", n.PeerAddress),
 		checkEtcdSettings(n.EtcdEndpoints, n.EtcdTLS),
 	}
+	problems = append(problems, n.checkPriorityListener())
 	for _, pattern := range n.PrivateStreams {
 		if checkName("", strings.NewReplacer("*", "a", "?", "a").Replace(pattern)) != nil {
 			problems = append(problems, fmt.Errorf("private-streams has %q, expected a-z, 0-9, _ and -, with * or ? as wildcards", pattern))

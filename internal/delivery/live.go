@@ -86,19 +86,12 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 	writer.WriteHeader(http.StatusTemporaryRedirect)
 }
 
-// acceptsProcessing is false behind a proxy, which may take a 102 for the final response. A proxy removes
-// Keep-Alive, but passes Prefer on.
-func acceptsProcessing(request *http.Request) bool {
-	isDirect := request.TLS != nil && request.ProtoAtLeast(1, 1) && request.Header["X-Forwarded-For"] == nil
-	return isDirect && (slices.Contains(request.Header["Keep-Alive"], api.AcceptProcessing) || slices.Contains(request.Header["Prefer"], api.AcceptProcessing))
-}
-
 // openPoll leaves the Session open only if it returns nil.
 func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
 		p.after = 0 // The number belongs to the previous stream.
 	}
-	p.acceptsProcessing = acceptsProcessing(request)
+	p.acceptsProcessing = api.AcceptsProcessing(request)
 	p.skipsHold = slices.ContainsFunc(request.Header["Prefer"], func(value string) bool { return strings.Contains(value, api.PreferNoHold) })
 	var joinAddress netip.Addr
 	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {

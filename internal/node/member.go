@@ -32,11 +32,14 @@ type member struct {
 	network  *peer.Network
 	uploads  *health.Tracker
 
-	connections   *httpserver.ConnectionTable
-	cpuQueue      *cpu.Queue
-	cpuMonitor    *cpu.Monitor
-	publicAddress string
-	privacy       *privacy.Policy
+	connections *httpserver.ConnectionTable
+	cpuQueue    *cpu.Queue
+	cpuMonitor  *cpu.Monitor
+	// priorityAddress is "" if the node has no such listener.
+	publicAddress, priorityAddress string
+	// expectsResumes is true if the node had HTTPS viewers before its restart.
+	expectsResumes bool
+	privacy        *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
 	// isRecovering reports whether the server has started after a loss of etcd's data, and has had no lease from etcd since.
@@ -59,10 +62,11 @@ type identity struct {
 // newMember opens the internal listener of a node. It stays open until runServices returns or ctx ends.
 func newMember(ctx context.Context, own identity, settings config.Node, environment Environment) (*member, error) {
 	m := &member{
-		Environment:   environment.applyDefaults(settings.ID),
-		cpuQueue:      cpu.NewQueue(),
-		publicAddress: settings.Listen,
-		isRecovering:  func() bool { return false },
+		Environment:     environment.applyDefaults(settings.ID),
+		cpuQueue:        cpu.NewQueue(),
+		publicAddress:   settings.Listen,
+		priorityAddress: settings.PriorityListen,
+		isRecovering:    func() bool { return false },
 		self: cluster.Member{
 			ID:            cluster.NodeID(settings.ID),
 			Role:          own.role,
@@ -70,6 +74,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			Coordinates:   cluster.Coordinates{Latitude: settings.Latitude, Longitude: settings.Longitude},
 			BootID:        cluster.BootID(rand.Uint64()),
 			PublicURL:     strings.TrimSuffix(settings.PublicURL, "/"),
+			PriorityURL:   strings.TrimSuffix(settings.PriorityURL, "/"),
 			PeerAddress:   settings.PeerAddress,
 			CapacityBps:   own.capacityBps,
 			FailureDomain: own.failureDomain,
@@ -87,7 +92,6 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	m.self.Privacy = privacy.DeclareSettings(time.Now(), settings.PrivateStreams, m.playbackSecrets, m.secrets)
 	m.addServices(m.publishCertificateState)
 	m.cpuMonitor = cpu.NewMonitor(m.Logger, m.cpuQueue, m.signer.RecordOutage)
-	m.addServices(m.cpuMonitor.Run)
 	var minIdleTime time.Duration
 	if own.role == cluster.RoleServer {
 		minIdleTime = timeouts.SlotLease // Until then the connection may be an admitted viewer's.
@@ -95,12 +99,9 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if m.connections, err = httpserver.NewConnectionTable(minIdleTime); err != nil {
 		return nil, err
 	}
-	// An unusable address is reported at once, although servePublic opens it only after registration.
-	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
-	if err != nil {
+	if err := m.checkListenAddresses(ctx); err != nil {
 		return nil, err
 	}
-	listener.Close()
 	if err := m.connectCluster(ctx, settings, own); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ func (s *server) keepRestartReserve(dataDirectory string) error {
 		return err
 	}
 	s.delivery.SetRestartReserveBps(reserveBps)
+	s.expectsResumes = reserveBps > 0 && s.publicTLS != nil
 	s.addServices(newStateFile(path, s.delivery.GetRestartReserveBps, s.Logger).saveChanges)
 	return nil
 }

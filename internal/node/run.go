@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // errStopped ends the services of a node that was asked to stop.
@@ -17,19 +16,19 @@ var errStopped = errors.New("node has stopped on request")
 // runServices registers the node in etcd, and then runs its services and serves handler. Once
 // StopRequested is closed it calls handOver, and lets running requests finish before it returns.
 func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
-	handler = rejectUncleanAdminPaths(handler)
+	gate := m.newStartGate(rejectUncleanAdminPaths(handler))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })
 	group.Go(func() error { return m.reloadCertificates(groupContext, m.Logger) }) // The registration may need a renewed one.
 	group.Go(func() error { return m.metadata.Run(groupContext) })
 	group.Go(func() error { return m.metadata.ServeRelay(groupContext, m.network.Listen(metadata.RelayProtocol)) })
+	group.Go(func() error { return m.cpuMonitor.Run(groupContext) })
+	group.Go(func() error { return m.servePublic(groupContext, gate) })
+	group.Go(func() error { return m.servePriority(groupContext, gate) })
 	group.Go(func() error {
 		registrationContext, cancel := withCancelOnClose(groupContext, m.StopRequested)
 		defer cancel()
-		if err := m.waitForInitialization(registrationContext); err != nil {
-			return err
-		}
 		if m.metadata.WaitForRegistration(registrationContext) != nil {
 			return errStopped
 		}
@@ -37,7 +36,9 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 			group.Go(func() error { return service(groupContext) })
 		}
 		m.waitUntilReady(registrationContext)
-		return m.servePublic(groupContext, handler, handOver)
+		close(gate.ready)
+		m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
+		return m.waitForStop(groupContext, handOver)
 	})
 	if err := group.Wait(); !errors.Is(err, errStopped) && ctx.Err() == nil {
 		return err
@@ -45,34 +46,18 @@ func (m *member) runServices(ctx context.Context, handler http.Handler, handOver
 	return nil
 }
 
-// servePublic opens the public listener, and never returns nil. Until then the node refuses
-// connections, which clients pass at once. They would wait for a timeout on an accepted one.
-func (m *member) servePublic(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
-	listener, err := openListener(ctx, m.Environment, "listen", m.publicAddress)
-	if err != nil {
+// waitForStop never returns nil.
+func (m *member) waitForStop(ctx context.Context, handOver func(context.Context) error) error {
+	select {
+	case <-ctx.Done():
+		return errStopped
+	case <-m.StopRequested:
+	}
+	if err := handOver(ctx); err != nil {
 		return err
 	}
-	m.tcp.applyTo(listener)
-	m.Logger.Info("node started", "version", GetVersion(), "role", m.self.Role, "region", m.self.Region, "url", m.self.PublicURL)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return httpserver.Serve(groupContext, listener, handler, httpserver.Options{
-			TLSConfig: m.publicTLS, Connections: m.connections, CPUQueue: m.cpuQueue, Logger: m.Logger, Metrics: m.Metrics,
-		})
-	})
-	group.Go(func() error {
-		select {
-		case <-groupContext.Done():
-			return errStopped
-		case <-m.StopRequested:
-		}
-		if err := handOver(groupContext); err != nil {
-			return err
-		}
-		m.metadata.RevokeLeaseOnExit()
-		return errStopped
-	})
-	return group.Wait()
+	m.metadata.RevokeLeaseOnExit()
+	return errStopped
 }
 
 // withCancelOnClose returns a context that also ends when signal is closed.

@@ -197,11 +197,11 @@ func (s *Service) listUploadURLs(stream string, route *logpb.Route) []string {
 	fallback := selectServer(roster.ListMembers(cluster.RoleServer, owner.Region), stream, owner.ID, backup.ID)
 	for _, member := range []cluster.Member{owner, backup, fallback} {
 		if member.PublicURL != "" && !member.CertificateUnusable {
-			urls = append(urls, member.PublicURL)
+			urls = append(urls, cmp.Or(member.PriorityURL, member.PublicURL))
 		}
 	}
 	if len(urls) == 0 && owner.PublicURL != "" { // After a restore all may be recovering, which stops only playback.
-		return []string{owner.PublicURL}
+		return []string{cmp.Or(owner.PriorityURL, owner.PublicURL)}
 	}
 	return urls
 }

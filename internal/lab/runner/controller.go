@@ -43,7 +43,7 @@ func newController(p *plan.Plan, options Options, identity *labtls.Identity) (*c
 	c.transport = wire.NewPooledTransport(c.dial)
 	c.transport.DialTLSContext, c.transport.TLSClientConfig = nil, identity.ClientConfig
 	c.transport.MaxIdleConnsPerHost = maxIdleConnections
-	directories := p.BuildDirectoryLists()
+	directories := p.BuildDirectoryLists(plan.PortPriority)
 	for attempt := range maxAdminAttempts {
 		urls := directories.GetURLs((options.HostIndex+attempt)%len(directories), options.HostIndex/len(directories)+attempt)
 		admin, err := client.NewAdmin(client.AdminOptions{DirectoryURLs: urls[:1], Token: options.Secret, Transport: c.transport})

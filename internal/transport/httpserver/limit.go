@@ -89,6 +89,11 @@ func NewConnectionTable(minIdleTime time.Duration) (*ConnectionTable, error) {
 	return &ConnectionTable{maxCount: fileCount - fileCount/reservedFileDivisor, minIdleTime: minIdleTime}, nil
 }
 
+// NewSecondaryTable returns the table of another listener, whose connections take up to half of the reserved files.
+func (t *ConnectionTable) NewSecondaryTable() *ConnectionTable {
+	return &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1))}
+}
+
 // IsFull reports whether the node should get no more redirects, for lack of connections.
 func (t *ConnectionTable) IsFull() bool {
 	t.mu.Lock()

@@ -103,6 +103,7 @@ func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common, fil
 	settings.Common, settings.Region = common, region.Name
 	settings.Latitude, settings.Longitude = region.Coordinates.Latitude, region.Coordinates.Longitude
 	settings.PublicURL = node.GetURL(plan.PortPublic)
+	settings.PriorityListen, settings.PriorityURL = node.GetListenAddress(plan.PortPriority), node.GetURL(plan.PortPriority)
 	if node.UsesTLS {
 		settings.PublicTLS = config.TLSFiles{CertFile: files.CertificateFile, KeyFile: files.KeyFile}
 	}

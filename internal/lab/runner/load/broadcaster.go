@@ -58,7 +58,7 @@ func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *f
 }
 
 func (b *broadcaster) listDirectoryURLs() []string {
-	return b.worker.directories.GetURLs(b.stream.HomeRegion, b.index)
+	return b.worker.priorityDirectories.GetURLs(b.stream.HomeRegion, b.index)
 }
 
 func (b *broadcaster) requestKey(ctx context.Context, transport http.RoundTripper, at time.Duration) (string, bool) {

@@ -70,7 +70,9 @@ func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
 	}
 	for index, node := range p.Nodes {
 		m.nodeIndexes[string(node.ID)] = index
-		m.nodeNames[node.GetAddress(plan.PortPublic)] = fmt.Sprintf("%s@%d", node.ID, node.Host)
+		for _, port := range []plan.Port{plan.PortPublic, plan.PortPriority} {
+			m.nodeNames[node.GetAddress(port)] = fmt.Sprintf("%s@%d", node.ID, node.Host)
+		}
 	}
 	for region := range p.Scenario.Regions {
 		regions := p.ListNearestRegions(region)

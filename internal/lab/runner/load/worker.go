@@ -45,12 +45,12 @@ type Config struct {
 }
 
 type worker struct {
-	config      Config
-	plan        *plan.Plan
-	scenario    *workload.Scenario
-	clock       plan.Clock
-	shards      []plan.Shards
-	directories plan.DirectoryLists
+	config                           Config
+	plan                             *plan.Plan
+	scenario                         *workload.Scenario
+	clock                            plan.Clock
+	shards                           []plan.Shards
+	directories, priorityDirectories plan.DirectoryLists
 	// rampConnections carries the lookups of the initial viewers during their ramp, which halves its handshakes.
 	rampConnections *wire.SharedConnections
 	emulator        *linksim.Emulator
@@ -89,7 +89,8 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	if w.signer, err = token.NewClusterSigner(credentials.Secrets{[]byte(w.config.AdminToken)}); err != nil {
 		return err
 	}
-	w.scenario, w.clock, w.directories = w.plan.Scenario, w.plan.NewClock(), w.plan.BuildDirectoryLists()
+	w.scenario, w.clock, w.directories = w.plan.Scenario, w.plan.NewClock(), w.plan.BuildDirectoryLists(plan.PortPublic)
+	w.priorityDirectories = w.plan.BuildDirectoryLists(plan.PortPriority)
 	w.meter, w.entryLists = newMeter(w.plan, w.plan.GetWorkerHost(w.config.Index), logger), make([]entryListCache, len(w.scenario.Regions))
 	recorderOptions := history.Options{Now: w.clock.GetTime}
 	if w.config.HistoryPath != "" {

@@ -48,6 +48,8 @@ const (
 	PortEtcdClient
 	// PortEtcdPrivate is where etcd itself listens, behind PortEtcdClient.
 	PortEtcdPrivate
+	// PortPriority serves the publishers and operators of a server or a directory node.
+	PortPriority = PortEtcdClient
 )
 
 // GetAddress returns the host:port at which other processes reach port.
@@ -57,7 +59,7 @@ func (n Node) GetAddress(port Port) string {
 
 // GetURL returns the base URL of port.
 func (n Node) GetURL(port Port) string {
-	if port == PortPublic && n.UsesTLS {
+	if n.UsesTLS && (port == PortPublic || port == PortPriority && n.Role != cluster.RoleMetadata) {
 		return "https://" + n.GetAddress(port)
 	}
 	return "http://" + n.GetAddress(port)
@@ -197,12 +199,12 @@ func (p *Plan) ListNearestURLs(role cluster.Role, port Port, region, rotation in
 // DirectoryLists holds every preference list of directory URLs, indexed by region and rotation.
 type DirectoryLists [][directoriesPerRegion][]string
 
-// BuildDirectoryLists returns lists that any number of clients can share.
-func (p *Plan) BuildDirectoryLists() DirectoryLists {
+// BuildDirectoryLists returns lists of the URLs of port that any number of clients can share.
+func (p *Plan) BuildDirectoryLists(port Port) DirectoryLists {
 	lists := make(DirectoryLists, len(p.Scenario.Regions))
 	for region := range lists {
 		for rotation := range directoriesPerRegion {
-			lists[region][rotation] = p.ListNearestURLs(cluster.RoleDirectory, PortPublic, region, rotation)
+			lists[region][rotation] = p.ListNearestURLs(cluster.RoleDirectory, port, region, rotation)
 		}
 	}
 	return lists

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/access/token"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/host/cpu"
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/recovery"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// startGate answers the requests that reach a node before its services are ready.
+type startGate struct {
+	next     http.Handler
+	signer   *token.Signer
+	cpuQueue *cpu.Queue
+	// ready is closed once next can answer. etcd is empty from the closing of uninitialized to that of joined.
+	ready                 chan struct{}
+	uninitialized, joined <-chan struct{}
+}
+
+func (m *member) newStartGate(next http.Handler) *startGate {
+	gate := &startGate{next: next, signer: m.signer, cpuQueue: m.cpuQueue, ready: make(chan struct{})}
+	gate.uninitialized, gate.joined = m.metadata.GetInitializationChannels()
+	return gate
+}
+
+// waitForAnswer returns false if ctx ends before the node is ready, or can name the command that an empty etcd lacks.
+func (g *startGate) waitForAnswer(ctx context.Context) bool {
+	select {
+	case <-g.ready:
+	case <-g.uninitialized:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// ServeHTTP holds a resume, whose viewer would otherwise ask every second. Any other client gets 503 at once.
+func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if notify.IsClosed(g.ready) {
+		g.next.ServeHTTP(writer, request)
+		return
+	}
+	var refusal error = recovery.ErrUninitialized
+	if !notify.IsClosed(g.uninitialized) || notify.IsClosed(g.joined) {
+		refusal = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the node is starting").WithRetryAfter(timeouts.ResumeAllowance)
+	}
+	if _, err := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()); err == nil {
+		if g.cpuQueue.RecordResume(); api.AcceptsProcessing(request) {
+			_ = timing.WaitForChange(request.Context(), g.ready, timeouts.HoldTime) // After a disconnect, the refusal is discarded.
+			if notify.IsClosed(g.ready) {
+				writer.WriteHeader(http.StatusProcessing) // The hold of next starts again.
+				g.next.ServeHTTP(writer, request)
+				return
+			}
+		}
+	}
+	api.SetPlaybackHeaders(writer.Header())
+	g.signer.RenewOnRefusal(writer.Header(), request.URL, refusal)
+	api.WriteError(writer, refusal)
+}
