@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/lab/runner/labnode"
 	"bitlark.example/bitlark/internal/lab/runner/load"
 )
@@ -21,5 +22,6 @@ func (nodeCommand) Run(ctx context.Context) error {
 }
 
 func (workerCommand) Run(ctx context.Context) error {
+	host.GrowDescriptorTable() // A stall of the worker would count as join time.
 	return load.Run(ctx, os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -67,6 +68,7 @@ type server struct {
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
 // running requests shutdownTimeout to finish, closes their connections and returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
+	host.GrowDescriptorTable()
 	if options.CPUQueue == nil {
 		options.CPUQueue = cpu.NewQueue()
 	}

@@ -1,0 +1,23 @@
+name: raid-chain
+description: One audience arrives, and is handed on twice. The last target is nearly empty.
+seed: 1
+duration: 40s
+fleet:
+  regions: 14
+  servers: 1200
+  server_capacity_mbps: 25000
+background:
+  streams: 60000
+  viewers: 2600000
+  zipf_exponent: 1.1
+  max_stream_viewers: 150000
+  viewer_weights: [13, 8, 9, 6, 8, 12, 7, 4, 9, 7, 6, 5, 3, 3]
+  home_region_share: 0.4
+  bitrates_mbps: {6: 1.0}
+  mean_watch_time: 600s
+  mean_broadcast_time: 7200s
+  slow_viewer_share: 0.0
+events:
+  - {at: 10s, type: raid, to: {viewers: 2000}, viewers: 398000, over: 5s, shape: linear}
+  - {at: 18s, type: raid, from: {viewers: 2000}, to: {viewers: 300}, viewers: 398000, over: 5s, shape: front_loaded}
+  - {at: 28s, type: raid, from: {viewers: 300}, to: {viewers: 2}, viewers: 398000, over: 5s, shape: front_loaded}
