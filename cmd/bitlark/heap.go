@@ -1,6 +1,11 @@
 package main
 
-import "runtime"
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
 
 // directoryBallastBytes is the least allocation between two garbage collections of a directory node. With a heap of
 // 4 MB, a hot stream caused two a second, and they set the p99 of its lookups (journal/public-lookups.md).
@@ -10,4 +15,37 @@ const directoryBallastBytes = 32 << 20
 func allocateBallast(size int) (release func()) {
 	ballast := make([]byte, size)
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// Go lets a heap double between collections, because their cost grows with the heap. Segments have no pointers and
+// add no such cost, so a server that holds many can collect sooner (journal/server-mix.md).
+const (
+	minGarbageBytes = 256 << 20
+	minGCPercent    = 20
+	maxGCPercent    = 100
+	// gcPercentStep limits the changes, each of which stops the world.
+	gcPercentStep = 10
+)
+
+// computeGCPercent allows twice as much garbage as a collection must scan.
+func computeGCPercent(liveBytes, scannedBytes uint64) int {
+	percent := min(100*max(2*scannedBytes, minGarbageBytes)/max(liveBytes, 1), maxGCPercent)
+	return max(int(percent/gcPercentStep*gcPercentStep), minGCPercent)
+}
+
+// limitGarbage applies computeGCPercent after each collection, unless the operator has set GOGC.
+func limitGarbage() {
+	if os.Getenv("GOGC") == "" {
+		updateGCPercent(maxGCPercent)
+	}
+}
+
+func updateGCPercent(previousPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	metrics.Read(samples)
+	percent := computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
+	if percent != previousPercent {
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(&samples, updateGCPercent, percent) // The next collection frees samples.
 }

@@ -52,6 +52,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 	if c.Process.Check {
 		return checkServer(parsed, c.Settings)
 	}
+	limitGarbage()
 	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
 
