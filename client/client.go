@@ -3,11 +3,13 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 // Problem is an error response of the cluster. Extract it from an error with errors.As.
@@ -48,6 +51,20 @@ func selectTransport(transport http.RoundTripper) http.RoundTripper {
 		return newRotatingTransport(base)
 	}
 	return http.DefaultTransport
+}
+
+// selectPublisherTransport is selectTransport for uploads, which CUBIC would slow below the bitrate on a path that loses packets.
+func selectPublisherTransport(transport http.RoundTripper) http.RoundTripper {
+	selected := selectTransport(transport)
+	if rotating, isRotating := selected.(rotatingTransport); isRotating && transport == nil {
+		dial := rotating.rotation.dial
+		rotating.rotation.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := dial(ctx, network, address)
+			congestion.SetAlgorithmIfDistant(connection, congestion.DefaultAlgorithm)
+			return connection, err
+		}
+	}
+	return selected
 }
 
 // discardBody reads a short body to its end, which keeps the connection reusable.

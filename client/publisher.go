@@ -47,7 +47,7 @@ type PublisherOptions struct {
 	// Default: DefaultMaxBacklog.
 	MaxBacklog time.Duration
 	// Transport must allow concurrent calls. Default: a clone of http.DefaultTransport that tries each address
-	// of a host name.
+	// of a host name. On Linux it uses BBR towards a distant node, if the kernel allows it.
 	Transport http.RoundTripper
 	// OnRetry, if set, is called by PublishSegment with each failure that it handles itself.
 	OnRetry func(cause error)
@@ -110,7 +110,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.BitrateBps < 0 {
 		return nil, fmt.Errorf("bitrate is %d bit/s, expected 0 or more", options.BitrateBps)
 	}
-	options.Transport = selectTransport(options.Transport)
+	options.Transport = selectPublisherTransport(options.Transport)
 	if options.MaxBacklog <= 0 {
 		options.MaxBacklog = DefaultMaxBacklog
 	}

@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/node"
 	"bitlark.example/bitlark/internal/transport/clientaddress"
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 func checkNodeFiles(settings config.Node, prefixesByRegion map[string][]string) error {
@@ -25,7 +26,7 @@ func checkServer(parsed *kong.Context, settings config.Server) error {
 	if err := printSettings(parsed, checkNodeFiles(settings.Node, nil)); err != nil {
 		return err
 	}
-	for _, err := range []error{host.CheckInitialWindow(host.ReadInitialWindow()), host.CheckCongestionControl(settings.CongestionControl)} {
+	for _, err := range []error{host.CheckInitialWindow(host.ReadInitialWindow()), congestion.CheckAlgorithm(settings.CongestionControl)} {
 		if err != nil {
 			fmt.Println("# warning:", err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/host"
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 // tcpSettings describes the sockets of a server's viewers. The zero value keeps the host's defaults.
@@ -23,7 +24,7 @@ func (s *server) configureTCP(settings config.Server) {
 	readInitialWindow := func() float64 { return 0 }
 	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() {
 		readInitialWindow = host.NewInitialWindowReader()
-		if s.tcp.congestionControlErr = host.CheckCongestionControl(settings.CongestionControl); s.tcp.congestionControlErr != nil {
+		if s.tcp.congestionControlErr = congestion.CheckAlgorithm(settings.CongestionControl); s.tcp.congestionControlErr != nil {
 			s.Logger.Warn("congestion control is missing", "error", s.tcp.congestionControlErr)
 		}
 	}
@@ -33,6 +34,6 @@ func (s *server) configureTCP(settings config.Server) {
 
 func (t tcpSettings) applyTo(listener net.Listener) {
 	if socket, isSocket := listener.(syscall.Conn); isSocket && t.congestionControl != "" {
-		_ = host.SetCongestionControl(socket, t.congestionControl) // configureTCP has reported a refusal.
+		_ = congestion.SetAlgorithm(socket, t.congestionControl) // configureTCP has reported a refusal.
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 const (
@@ -122,7 +122,7 @@ func connectSender(ctx context.Context, b *testing.B, network *Network, sender *
 	listener, err := sender.Listen(sender.FormatAddress(0))
 	requireSuccess(b, err)
 	defer listener.Close()
-	requireSuccess(b, host.SetCongestionControl(listener.(syscall.Conn), algorithm))
+	requireSuccess(b, congestion.SetAlgorithm(listener.(syscall.Conn), algorithm))
 	dialed, err := network.Clients.Dial(ctx, listener.Addr().String())
 	requireSuccess(b, err)
 	accepted, err := listener.Accept()

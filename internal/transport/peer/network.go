@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/congestion"
 	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Secrets  credentials.Secrets
 	Listener net.Listener
 	Dial     DialFunc
+	// CongestionControl, unless empty, is the algorithm of the connections with distant nodes.
+	CongestionControl string
 	// TLS is used both to dial and to accept. With nil, connections are authenticated when they
 	// open but are not encrypted.
 	TLS    *tls.Config
@@ -71,6 +74,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 	if err != nil {
 		return nil, fmt.Errorf("dial node %q: %w", to, err)
 	}
+	congestion.SetAlgorithmIfDistant(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
@@ -128,6 +132,7 @@ func (n *Network) Run(ctx context.Context) error {
 func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	congestion.SetAlgorithmIfDistant(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {

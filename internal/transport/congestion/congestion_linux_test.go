@@ -1,0 +1,100 @@
+package congestion_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bitlark.example/bitlark/internal/lab/realnet"
+	"bitlark.example/bitlark/internal/transport/congestion"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
+)
+
+// Every Linux kernel has Reno and allows it, and none uses it by default.
+func TestAcceptedConnectionInheritsTheCongestionControl(t *testing.T) {
+	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if err := congestion.SetAlgorithm(listener.(syscall.Conn), "reno"); err != nil {
+		t.Fatal(err)
+	}
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	assertAlgorithm(t, accepted, "reno")
+}
+
+func assertAlgorithm(t *testing.T, connection net.Conn, expected string) {
+	t.Helper()
+	var actual string
+	socket, err := connection.(syscall.Conn).SyscallConn()
+	if err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			actual, err = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		})
+	}
+	if actual != expected || err != nil {
+		t.Errorf("congestion control of the socket at %v = %q, %v, expected %s", connection.LocalAddr(), actual, err, expected)
+	}
+}
+
+func TestOnlyDistantConnectionChangesItsAlgorithm(t *testing.T) {
+	if _, err := exec.LookPath("ip"); err != nil || os.Geteuid() != 0 {
+		t.Skip("network namespaces need root and iproute2")
+	}
+	network, err := realnet.NewNetwork(realnet.Options{RoundTrip: 10 * time.Millisecond, ClientRateBps: 1e8, BurstPackets: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	host, err := network.AddHost(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := host.Listen(host.FormatAddress(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for source, expected := range map[*realnet.Namespace]string{host.Namespace: "reno", network.Clients: "cubic"} {
+		dialed, err := source.Dial(t.Context(), listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dialed.Close()
+		accepted, err := listener.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer accepted.Close()
+		_, _ = dialed.Write([]byte{0}) // Further samples keep a stalled handshake from looking distant.
+		_, _ = io.CopyN(accepted, accepted, 1)
+		_, _ = dialed.Read([]byte{0})
+		_, _ = dialed.Write([]byte{0})
+		_, _ = accepted.Read([]byte{0})
+		congestion.SetAlgorithmIfDistant(accepted, "cubic")
+		assertAlgorithm(t, accepted, expected)
+	}
+}
+
+func TestMissingCongestionControlNamesTheModule(t *testing.T) {
+	if err := congestion.CheckAlgorithm("absent"); err == nil || !strings.Contains(err.Error(), "modprobe tcp_absent") {
+		t.Errorf("CheckAlgorithm(absent) = %v, expected an error that names modprobe tcp_absent", err)
+	}
+}

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package congestion
+
+import (
+	"net"
+	"syscall"
+)
+
+// SetAlgorithm does nothing, because the setting applies only to Linux.
+func SetAlgorithm(syscall.Conn, string) error { return nil }
+
+// SetAlgorithmIfDistant does nothing, as SetAlgorithm does.
+func SetAlgorithmIfDistant(net.Conn, string) {}
+
+// CheckAlgorithm returns nil, as SetAlgorithm does.
+func CheckAlgorithm(string) error { return nil }
