@@ -13,14 +13,10 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/timing"
 )
 
-const (
-	// leaseWaitTimeout gives a server that has just resumed from a pause the time for one renewal.
-	leaseWaitTimeout  = timeouts.ProofInterval + timeouts.PathAllowance
-	leasePollInterval = 50 * time.Millisecond
-)
+// leaseWaitTimeout gives a server that has just resumed from a pause the time for one renewal.
+const leaseWaitTimeout = timeouts.ProofInterval + timeouts.PathAllowance
 
 var errEtcdSilent = errors.New("etcd does not answer")
 
@@ -70,12 +66,10 @@ func (g *Guard) getLease(stream string) Lease {
 func (g *Guard) authorizeResponse(request *http.Request, stream string, takedownEpoch uint64) error {
 	ctx, cancel := context.WithTimeout(request.Context(), leaseWaitTimeout)
 	defer cancel()
-	lease := g.Leases.GetLease(stream)
-	for ; !lease.IsValid(); lease = g.Leases.GetLease(stream) {
-		if !timing.SleepFor(ctx, leasePollInterval) {
-			return fmt.Errorf("server %s cannot tell whether stream %s is private or taken down: no majority of the stream's servers answers, and %w",
-				g.Self, stream, cmp.Or(*g.Leases.renewalErr.Load(), errEtcdSilent))
-		}
+	lease := g.Leases.waitForLease(ctx, stream)
+	if !lease.IsValid() {
+		return fmt.Errorf("server %s cannot tell whether stream %s is private or taken down: no majority of the stream's servers answers, and %w",
+			g.Self, stream, cmp.Or(*g.Leases.renewalErr.Load(), errEtcdSilent))
 	}
 	if lease.Policy.TakedownEpoch != takedownEpoch { // The handler may have selected its segment before that.
 		return fmt.Errorf("server %s has learned of a takedown of stream %s during this request", g.Self, stream)

@@ -178,3 +178,24 @@ func TestRouteNeedsAClassThatTheMuxCanCheck(t *testing.T) {
 		}()
 	}
 }
+
+func TestResponseIsSentAtTheInstantOfItsLease(t *testing.T) {
+	const leaseDelay = 7 * time.Millisecond
+	runWithServer(t, false, func(t *testing.T, s *testServer) {
+		startedAt := time.Now()
+		time.AfterFunc(leaseDelay, func() { s.Leases.AddLease("show", access.Lease{IssuedAt: time.Now()}) })
+		s.expectStatus(t, livePath, writeMedia, http.StatusOK)
+		if actual := time.Since(startedAt); actual != leaseDelay {
+			t.Errorf("the response with a lease of its stream took %v, expected %v", actual, leaseDelay)
+		}
+	})
+	runWithServer(t, false, func(t *testing.T, s *testServer) {
+		s.hasEtcd.Store(true)
+		time.Sleep(1500*time.Millisecond - leaseDelay) // Until just before the next renewal.
+		startedAt := time.Now()
+		s.expectStatus(t, livePath, writeMedia, http.StatusOK)
+		if actual := time.Since(startedAt); actual != leaseDelay {
+			t.Errorf("the response with a lease from etcd took %v, expected %v", actual, leaseDelay)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,13 +49,18 @@ type Leases struct {
 	renewalErr   atomic.Pointer[error]
 	firstRenewal chan struct{} // Closed once renewalErr is set.
 
-	mu       sync.RWMutex // Guards byStream.
+	mu       sync.RWMutex // Guards the fields below.
 	byStream map[string]streamLease
+	// leaseSignals has a channel for each stream whose lease a request awaits. The next lease or renewal closes and deletes it.
+	leaseSignals map[string]chan struct{}
 }
 
 // NewLeases returns a table without any lease. The caller must call RenewFromEtcd.
 func NewLeases(policies PolicyStore) *Leases {
-	leases := &Leases{policies: policies, suspensions: suspension.NewDetector(nil), firstRenewal: make(chan struct{}), byStream: make(map[string]streamLease)}
+	leases := &Leases{
+		policies: policies, suspensions: suspension.NewDetector(nil), firstRenewal: make(chan struct{}),
+		byStream: make(map[string]streamLease), leaseSignals: make(map[string]chan struct{}),
+	}
 	leases.renewedAt.Store(new(time.Time))
 	leases.renewalErr.Store(new(error))
 	return leases
@@ -87,6 +93,30 @@ func (l *Leases) recordRenewal(sentAt time.Time, err error) {
 		}
 	}
 	maps.DeleteFunc(l.byStream, func(_ string, lease streamLease) bool { return time.Since(lease.issuedAt) >= LeaseDuration })
+	for _, signal := range l.leaseSignals {
+		close(signal)
+	}
+	clear(l.leaseSignals)
+}
+
+// waitForLease returns the lease of stream once it is valid, or once ctx ends.
+func (l *Leases) waitForLease(ctx context.Context, stream string) Lease {
+	for {
+		l.mu.Lock()
+		signal := l.leaseSignals[stream]
+		if signal == nil {
+			signal = make(chan struct{})
+			l.leaseSignals[strings.Clone(stream)] = signal
+		}
+		l.mu.Unlock()
+		if lease := l.GetLease(stream); lease.IsValid() || ctx.Err() != nil {
+			return lease
+		}
+		select {
+		case <-signal:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // WaitForFirstRenewal returns once one renewal from etcd has succeeded or failed, or ctx has ended.
@@ -132,5 +162,9 @@ func (l *Leases) AddLease(stream string, lease Lease) {
 	defer l.mu.Unlock()
 	if stored := l.byStream[stream]; lease.IssuedAt.After(stored.issuedAt) || lease.IssuedAt.Equal(stored.issuedAt) && lease.Policy.IsPrivate {
 		l.byStream[stream] = streamLease{issuedAt: lease.IssuedAt, isPrivate: lease.Policy.IsPrivate}
+	}
+	if signal := l.leaseSignals[stream]; signal != nil {
+		close(signal)
+		delete(l.leaseSignals, stream)
 	}
 }
