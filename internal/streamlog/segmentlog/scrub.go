@@ -14,12 +14,12 @@ import (
 const (
 	// scrubInterval and defaultMaxFileAge, for which a file may be cached, leave 5 s of a repair's 60 s.
 	scrubInterval = 25 * time.Second
-	// After reads of scrubBatchTime, a scrub waits scrubPauseFactor times as long as they took, so that it delays no save.
+	// After reads of scrubBatchTime, a scrub pauses for at most scrubPauseFactor times as long as they took; see pauseScrub.
 	scrubBatchTime   = 5 * time.Millisecond
 	scrubPauseFactor = 9
 )
 
-// ScrubEntries reads every entry once in each scrubInterval, or less often if that needs over a tenth of the time, until ctx ends.
+// ScrubEntries reads every entry once in each scrubInterval, or less often if commits leave the disk too little time, until ctx ends.
 // It calls reportRead with nil, ErrCorrupt or the disk's error for each. A stalled read delays its return. It may outlast Close.
 func (l *Log) ScrubEntries(ctx context.Context, reportRead func(key Key, err error)) {
 	nextPass := time.NewTimer(scrubInterval)
@@ -63,7 +63,12 @@ func (l *Log) scrubUrgentStreams(ctx context.Context, reportRead func(Key, error
 // scrubRecords reads records in order. Each value of preemptions, which may be nil, inserts the urgent streams.
 func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <-chan struct{}, reportRead func(Key, error)) {
 	var buffer []byte
-	batchStartedAt := time.Now()
+	var totalBytes, readBytes float64
+	for _, listed := range records {
+		totalBytes += float64(listed.getRecordSize())
+	}
+	startedAt := time.Now()
+	batchStartedAt := startedAt
 	for index, listed := range records {
 		select {
 		case <-preemptions:
@@ -84,10 +89,30 @@ func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <
 		if index == len(records)-1 || records[index+1].file != listed.file {
 			l.evictCompleteFile(listed.file) // The window would fill the free memory.
 		}
+		readBytes += float64(listed.getRecordSize())
 		if elapsed := time.Since(batchStartedAt); elapsed >= scrubBatchTime {
-			timing.SleepFor(ctx, min(scrubPauseFactor*elapsed, scrubInterval)) // elapsed may include a pause of the process.
+			maxPause := min(scrubPauseFactor*elapsed, scrubInterval) // elapsed may include a pause of the process.
+			l.pauseScrub(ctx, startedAt.Add(time.Duration(readBytes/totalBytes*float64(scrubInterval))), time.Now().Add(maxPause))
 			batchStartedAt = time.Now()
 		}
+	}
+}
+
+// pauseScrub returns once the next read is due at dueAt and no commit needs the disk, or else at deadline. A pass
+// therefore ends within scrubInterval if the disk's idle time allows, and takes a tenth of the time of a busy disk.
+func (l *Log) pauseScrub(ctx context.Context, dueAt, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	timing.SleepFor(ctx, time.Until(dueAt))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer context.AfterFunc(ctx, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.commitEnded.Broadcast()
+	})()
+	for (l.committing || l.nextBatch != nil) && ctx.Err() == nil {
+		l.commitEnded.Wait()
 	}
 }
 

@@ -3,19 +3,26 @@ package segmentlog_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const scrubReadTime = 100 * time.Millisecond
 
 // scrubDamagedLog scrubs entryCount entries for duration. The last one is damaged, and each read takes scrubReadTime.
 func scrubDamagedLog(t *testing.T, entryCount uint64, duration time.Duration) (readCount int, isDamageReported bool) {
+	return scrubBesideCommits(t, entryCount, duration, 0)
+}
+
+// scrubBesideCommits is scrubDamagedLog on a disk that commits for commitShare of each second.
+func scrubBesideCommits(t *testing.T, entryCount uint64, duration time.Duration, commitShare float64) (readCount int, isDamageReported bool) {
+	commitTime := time.Duration(commitShare * float64(time.Second))
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.New()
 		log := openMemoryLog(t, disk)
@@ -24,13 +31,25 @@ func scrubDamagedLog(t *testing.T, entryCount uint64, duration time.Duration) (r
 		}
 		disk.FlipBit(disk.GetUsedBytes()*8 - 1)
 		disk.SetFault(func(operation memfs.Operation, _ string) error {
-			if operation == memfs.OperationRead {
+			switch operation {
+			case memfs.OperationRead:
 				time.Sleep(scrubReadTime)
+			case memfs.OperationSync:
+				time.Sleep(commitTime)
 			}
 			return nil
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for writer := range uint64(2 * commitShare) { // Two writers leave no instant without a commit.
+			writers.Go(func() {
+				for ok := true; ok; ok = timing.SleepFor(ctx, time.Second-commitTime) {
+					appendEntries(t, log, makeEntry(entryCount+writer, 100))
+				}
+			})
+		}
 		log.ScrubEntries(ctx, func(key segmentlog.Key, err error) {
 			if readCount++; key.Number == entryCount-1 {
 				isDamageReported = errors.Is(err, segmentlog.ErrCorrupt)
@@ -48,11 +67,11 @@ func TestScrubReportsOnlyTheDamagedEntry(t *testing.T) {
 	}
 }
 
-func TestScrubOfALargeLogFindsDamageWithATenthOfTheDiskTime(t *testing.T) {
-	if readCount, _ := scrubDamagedLog(t, 100, time.Minute); readCount == 0 || time.Duration(readCount)*scrubReadTime > time.Minute/10 {
+func TestScrubOfABusyDiskFindsDamageWithATenthOfTheDiskTime(t *testing.T) {
+	if readCount, _ := scrubBesideCommits(t, 100, time.Minute, 1); readCount == 0 || time.Duration(readCount)*scrubReadTime > time.Minute/10 {
 		t.Errorf("%d reads of %v in a minute, expected up to a tenth of it", readCount, scrubReadTime)
 	}
-	if _, isDamageReported := scrubDamagedLog(t, 100, 25*time.Second+10*100*scrubReadTime); !isDamageReported {
+	if _, isDamageReported := scrubBesideCommits(t, 100, 25*time.Second+10*100*scrubReadTime, 1); !isDamageReported {
 		t.Error("the damage was not reported within one pass")
 	}
 }
@@ -79,12 +98,14 @@ func TestPrioritizedStreamPreemptsAPassOfTheScrub(t *testing.T) {
 	})
 }
 
-// The disk reads the whole log in 10 s.
+// The disk reads 100 entries in 10 s, and the first pass starts after 25 s.
 func TestScrubFindsDamageInTimeIfTheDiskCanReadTheLog(t *testing.T) {
-	_, isDamageReported := scrubDamagedLog(t, 100, time.Minute)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !isDamageReported {
-			t.Error("the damage was not reported within a minute")
+	for _, test := range []struct {
+		entryCount  uint64
+		commitShare float64
+	}{{100, 0}, {340, 0}, {100, 0.5}} {
+		if _, isDamageReported := scrubBesideCommits(t, test.entryCount, time.Minute, test.commitShare); !isDamageReported {
+			t.Errorf("%+v: the damage was not reported within a minute", test)
 		}
-	})
+	}
 }
