@@ -190,7 +190,7 @@ func writeRelays(t *testing.T, h *replayHarness, client *metadata.Client) {
 	}
 }
 
-// checkAllKeysWereWritten fails if the package defines a key that the recorded writes lack.
+// checkAllKeysWereWritten fails if metadata, store or recovery defines a key that the recorded writes lack.
 func checkAllKeysWereWritten(t *testing.T, h *replayHarness) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -198,13 +198,17 @@ func checkAllKeysWereWritten(t *testing.T, h *replayHarness) {
 	for _, write := range h.writes {
 		written = append(written, listWrittenKeys(write)...)
 	}
-	paths, err := filepath.Glob("*.go")
-	requireSuccess(t, err)
+	var paths []string
+	for _, pattern := range []string{"*.go", "store/*.go", "../recovery/*.go"} {
+		matches, err := filepath.Glob(pattern)
+		requireSuccess(t, err)
+		paths = append(paths, matches...)
+	}
 	definedCount := 0
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		requireSuccess(t, err)
-		for _, match := range regexp.MustCompile(`keyRoot \+ "([^"]+)"`).FindAllStringSubmatch(string(source), -1) {
+		for _, match := range regexp.MustCompile(`KeyRoot \+ "([^"]+)"`).FindAllStringSubmatch(string(source), -1) {
 			definedCount++
 			if !slices.ContainsFunc(written, func(key string) bool { return strings.HasPrefix(key, "/bitlark/"+match[1]) }) {
 				t.Errorf("no step of the test writes the key %q of %s", match[1], path)
@@ -212,7 +216,7 @@ func checkAllKeysWereWritten(t *testing.T, h *replayHarness) {
 		}
 	}
 	if definedCount == 0 {
-		t.Error("the source defines no key under keyRoot")
+		t.Error("the source defines no key under KeyRoot")
 	}
 }
 
