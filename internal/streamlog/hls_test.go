@@ -193,7 +193,46 @@ func (c *hlsCluster) putUnlistedVariants() {
 }
 
 func TestVariantsWithoutAnyPlaylistAreNotMixed(t *testing.T) {
-	knownissue.ExpectFailure(t, runUploads(t, "00 01 02", (*hlsCluster).putUnlistedVariants))
+	runUploads(t, "00 01 02", (*hlsCluster).putUnlistedVariants)(t)
+}
+
+func TestUnlistedFileSkipsOnlyTheIndexesThatItsTimestampsCover(t *testing.T) {
+	bodies := generateBodies(21)
+	for _, test := range []struct {
+		names                    string
+		positions, expectedSaved []int // Of each file in bodies, and of the saved ones in names.
+	}{
+		{"v00 v10 v01 v11", []int{0, 0, 1, 1}, []int{0, 2}},
+		{"v00 v11 v12 v03", []int{0, 1, 2, 3}, []int{0, 3}},
+		{"v09 v110 v010", []int{9, 10, 10}, []int{0, 2}},
+		{"v00 v10 v20", []int{0, 10, 20}, []int{0, 1, 2}},
+		{"cam19 cam110 cam111", []int{0, 1, 2}, []int{0, 1, 2}},
+		{"t1800000000 t1800000010", []int{0, 5}, []int{0, 1}},
+	} {
+		runWithHLSCluster(t, func(c *hlsCluster) {
+			var actual []int
+			for index, name := range strings.Fields(test.names) {
+				c.responses.Reset()
+				if c.putFile(index%2, "1/"+name+".ts", bodies[test.positions[index]]); strings.Contains(c.responses.String(), ".ts 201") {
+					actual = append(actual, index)
+				}
+			}
+			if !slices.Equal(actual, test.expectedSaved) {
+				c.t.Errorf("saved files of %q = %v, expected %v", test.names, actual, test.expectedSaved)
+			}
+		})
+	}
+}
+
+// generateBodies returns consecutive MPEG-TS segments of 2 s.
+func generateBodies(count int) (bodies []string) {
+	_ = demo.GenerateSegments(func(segment media.Segment) error {
+		if bodies = append(bodies, string(segment.Body)); len(bodies) == count {
+			return io.EOF
+		}
+		return nil
+	})
+	return bodies
 }
 
 func TestFFmpegFileSequences(t *testing.T) {
@@ -321,29 +360,30 @@ func TestFFmpegFilesAreSavedOnceInOrderWithTheirSections(t *testing.T) {
 }
 
 func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
-	knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+	runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
 		c.putFiles(0, "A a0")
 		c.blockedUntil[1] = time.Now().Add(14 * time.Second)
 		c.putLater(0, 1, "a1")
 		c.putLater(2*time.Second, 2, "a2")
-	}))
-	for _, blockedTime := range []time.Duration{7 * time.Second, 12 * time.Second} {
-		knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+	})(t)
+}
+
+// Until it arrives, no server can tell the file from a lost one.
+func TestFileThatArrivesLongAfterItsSuccessorIsRefusedAndMarked(t *testing.T) {
+	for _, delay := range []time.Duration{7 * time.Second, 12 * time.Second} {
+		runUploads(t, "Aa0 | Aa2", func(c *hlsCluster) {
 			c.putFiles(0, "A a0")
-			c.putLater(blockedTime, 1, "a1")
+			c.putLater(delay, 1, "a1")
 			c.putLater(2*time.Second, 2, "a2")
-		}))
+			if c.pending.Wait(); !strings.Contains(c.responses.String(), "index1.m4s 409") || !strings.Contains(c.log.String(), "lost files") {
+				c.t.Errorf("responses = %q and log = %q, expected 409 for the late file and a warning of its loss", &c.responses, &c.log)
+			}
+		})(t)
 	}
 }
 
 func TestDurationAndContinuityComeFromTheMedia(t *testing.T) {
-	var bodies []string
-	_ = demo.GenerateSegments(func(segment media.Segment) error {
-		if bodies = append(bodies, string(segment.Body)); len(bodies) == 2 {
-			return io.EOF
-		}
-		return nil
-	})
+	bodies := generateBodies(2)
 	runWithHLSCluster(t, func(c *hlsCluster) {
 		c.putFile(0, "1/index.m3u8", "#EXTM3U\n#EXTINF:4.0,\nindex99.ts\n")
 		for index, body := range []string{bodies[0], bodies[1], bodies[0], "opaque"} {

@@ -55,20 +55,20 @@ type file struct {
 
 // newFile describes the body of upload. Segments are opaque to the cluster, so MPEG-TS that cannot be parsed is accepted too.
 func newFile(name string, upload streamlog.Upload) (*file, error) {
-	f := &file{fileName: parseFileName(name), upload: upload}
+	f := &file{fileName: parseFileName(name), upload: upload, timing: measureSegment(upload.Body)}
 	switch section, fragments, isMP4 := media.SplitMP4(upload.Body); {
 	case len(upload.Body) == 0:
 		return nil, api.NewInvalidRequest("file %.60q is empty, as with -hls_flags single_file; %s", name, byteRangeCause)
 	case f.pattern == "":
 		return nil, api.NewInvalidRequest("file name is %.60q, expected one that ends in a rising number, such as index7.ts; remove -hls_flags single_file", name)
 	case isMP4:
-		f.upload.ContentType, f.hasSection, f.timing = media.ContentTypeMP4, section != nil, media.ReadSegmentIndex(fragments)
+		f.upload.ContentType, f.hasSection = media.ContentTypeMP4, section != nil
 		f.isFirst = f.index == 0 || media.ReadFragmentNumber(fragments) == 1
 	case path.Ext(name) != ".ts":
 		return nil, api.NewInvalidRequest("file %.60q is not fragmented MP4", name)
 	default:
 		f.upload.ContentType, f.isFirst = media.ContentTypeMPEGTS, f.index == 0
-		if f.timing, _ = media.MeasureMPEGTS(upload.Body); isCiphertext(upload.Body) {
+		if isCiphertext(upload.Body) {
 			return nil, api.NewInvalidRequest("file %.60q is not MPEG-TS: %s", name, encryptionCause)
 		}
 	}
@@ -170,12 +170,17 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	// After a gap in the indexes, only a playlist tells v10.ts of a second variant from a successor of v00.ts.
 	needsPredecessor := f.listing.playlist == "" && r.getRecord().Variant.Playlist != ""
 	upload.BroadcastID, upload.Run.AwaitsPredecessor = upload.Run.GetBroadcastPrefix(), (awaitsPredecessor && !f.isFirst) || (needsPredecessor && f.index != 0)
+	if f.listing.playlist == "" && f.predecessor == nil && !upload.Run.AwaitsPredecessor {
+		if err := r.checkSkippedIndexes(ctx, f); err != nil {
+			return streamlog.Result{}, err
+		}
+	}
 	if upload.Duration = cmp.Or(f.listing.duration, f.estimateDuration(upload.Body, gap), lastDuration); upload.Duration != 0 {
 		upload.Duration = min(max(upload.Duration, media.MinSegmentDuration), media.MaxSegmentDuration)
 	}
 	result, err := r.service.options.Ingest.UploadSegment(ctx, upload)
 	if !awaitsPredecessor && isPredecessorMissing(err) {
-		err = api.NewInvalidRequest("file %.60q is in no playlist and does not follow the last saved file, so it may belong to a second variant; remove -var_stream_map", f.name)
+		err = newUnlistedProblem(f.name)
 	}
 	return result, err
 }

@@ -70,14 +70,15 @@ func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.T
 }
 
 // submitInOrder repeats submit, in the turn of own, until its result is final or ctx ends. awaitsPredecessor is true until
-// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time. A blocked predecessor adds arrivalTimeout.
+// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time. A blocked predecessor
+// extends that until the request has only reorderTimeout left.
 func (r *run) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
 	var missedAt time.Time
+	deadline, _ := ctx.Deadline()
 	isBlocked := sync.OnceValue(func() bool { return r.hasBlockedPredecessor(ctx, own) })
 	for startedAt := time.Now(); ; {
 		r.waitForTurn(ctx, own, startedAt)
-		elapsed := time.Since(missedAt)
-		err := submit(missedAt.IsZero() || elapsed < reorderTimeout || (elapsed < reorderTimeout+arrivalTimeout && isBlocked()))
+		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout || (time.Until(deadline) > reorderTimeout && isBlocked()))
 		if isPredecessorMissing(err) && missedAt.IsZero() {
 			missedAt = time.Now()
 		}

@@ -18,7 +18,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
@@ -34,9 +33,6 @@ import (
 
 const (
 	keyCheckTimeout = 5 * time.Second
-	// Anyone can send a key that needs etcd, so the repeated checks stay far below the limit of such reads.
-	maxKeyWaiterCount = 256
-	keyRetryDelay     = time.Second
 	// saveTimeout bounds the reordering and the retries of one file. It is below the time for which
 	// a directory node waits for a server.
 	saveTimeout = 15 * time.Second
@@ -79,7 +75,7 @@ type Service struct {
 	options    Options
 	rejections *prometheus.CounterVec
 	lostCount  prometheus.Counter
-	keyWaiters *semaphore.Weighted
+	keyWaiters keyWaiters
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[encoderKey]*encoder
@@ -93,7 +89,7 @@ func New(options Options) *Service {
 	factory := promauto.With(options.Metrics)
 	return &Service{
 		options:    options,
-		keyWaiters: semaphore.NewWeighted(maxKeyWaiterCount),
+		keyWaiters: newKeyWaiters(),
 		encoders:   make(map[encoderKey]*encoder),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
@@ -244,17 +240,17 @@ func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Req
 	ctx, cancel := context.WithTimeout(request.Context(), getHoldTimeout(request))
 	defer cancel()
 	err = s.verifyKey(ctx, stream, request.PathValue("key"))
-	if _, isTransient := getRetryDelay(err); !isTransient || !s.keyWaiters.TryAcquire(1) {
+	if _, isTransient := getRetryDelay(err); !isTransient {
 		return stream, err
 	}
-	defer s.keyWaiters.Release(1)
-	if buffersBody {
-		if err := bufferSectionBody(writer, request); err != nil {
-			return stream, err
-		}
+	release, refusal := s.keyWaiters.admitRequest(writer, request, buffersBody)
+	if release == nil {
+		return stream, cmp.Or(refusal, err)
 	}
-	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay); _, isTransient = getRetryDelay(err) {
+	defer release()
+	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay) && s.keyWaiters.checks.Acquire(ctx, 1) == nil; _, isTransient = getRetryDelay(err) {
 		err = s.verifyKey(ctx, stream, request.PathValue("key"))
+		s.keyWaiters.checks.Release(1)
 	}
 	return stream, err
 }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const unverifiedOutageDuration = 10 * time.Second
@@ -34,7 +33,11 @@ func (u uncachedKeyCluster) VerifyKey(ctx context.Context, stream, key string) e
 // sendSectionAfterUploads returns the status of a section that follows .mp4 uploads of bodySizes to other streams,
 // while no key can be checked.
 func sendSectionAfterUploads(t *testing.T, bodySizes []int) (status int) {
-	content := make([]byte, 1<<20)
+	return sendSectionAfterBodies(t, make([]byte, 1<<20), bodySizes)
+}
+
+// sendSectionAfterBodies is sendSectionAfterUploads with bodies that repeat content.
+func sendSectionAfterBodies(t *testing.T, content []byte, bodySizes []int) (status int) {
 	synctest.Test(t, func(*testing.T) {
 		cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(unverifiedOutageDuration)}
 		server := newTestServer(cluster)
@@ -64,16 +67,22 @@ func TestLargeUnverifiedUploadsDoNotDisplaceASection(t *testing.T) {
 }
 
 func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceASection(t *testing.T) {
-	bodySizes := slices.Repeat([]int{1}, maxKeyWaiterCount)
-	if status := sendSectionAfterUploads(t, bodySizes[1:]); status != http.StatusNoContent {
-		t.Fatalf("status of init.mp4 = %d below maxKeyWaiterCount, expected 204", status)
-	}
-	status := sendSectionAfterUploads(t, bodySizes)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if status != http.StatusNoContent {
-			t.Errorf("status of init.mp4 = %d, expected 204", status)
+	for _, uploadCount := range []int{maxKeyWaiterCount - 1, maxKeyWaiterCount, 5000} {
+		if status := sendSectionAfterUploads(t, slices.Repeat([]int{1}, uploadCount)); status != http.StatusNoContent {
+			t.Errorf("status of init.mp4 after %d uploads = %d, expected 204", uploadCount, status)
 		}
-	})
+	}
+}
+
+// No server can tell these sections from that of a valid key.
+func TestSectionIsRefusedOnlyOnceUnverifiedSectionsFillTheirMemory(t *testing.T) {
+	section := []byte(formatBox("moov", "other"))
+	capacity := maxWaitingSectionBytes / (requestOverheadBytes + len(section))
+	for sectionCount, expected := range map[int]int{capacity: http.StatusNoContent, capacity + maxKeyWaiterCount: http.StatusServiceUnavailable} {
+		if actual := sendSectionAfterBodies(t, section, slices.Repeat([]int{len(section)}, sectionCount)); actual != expected {
+			t.Errorf("status of init.mp4 after %d sections = %d, expected %d", sectionCount, actual, expected)
+		}
+	}
 }
 
 // Only the start of the body is read before the key is checked.
