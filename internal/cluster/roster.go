@@ -85,6 +85,14 @@ func (r *Roster) GetMember(id NodeID) (Member, bool) {
 	return Member{}, false
 }
 
+// GetRegion returns the region of the member with id, or "".
+func (r *Roster) GetRegion(id NodeID) string {
+	if member, found := r.membersByID[id]; found {
+		return member.Region
+	}
+	return ""
+}
+
 // ListMembers returns the members with role in region, ascending by ID.
 func (r *Roster) ListMembers(role Role, region string) []Member {
 	return r.membersByGroup[memberGroup{role, region}]

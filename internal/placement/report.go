@@ -47,6 +47,11 @@ type ReplicaReport struct {
 	// Current is true while the replica has the newest segment and a recent freshness proof.
 	Current  bool
 	Draining bool
+	// IsLate is true if the newest segment from a source in another region has waited on its path.
+	IsLate bool
+	Reason ReplicaReason
+	// StartedAtMillis is a Unix time on the server's clock.
+	StartedAtMillis int64
 }
 
 // RegionSummary is what a region tells other regions about its free capacity.

@@ -82,6 +82,9 @@ func (r *Replica) startRelay(location cluster.StreamLocation, origin, failedSour
 	if r.IsDraining() {
 		return
 	}
+	if !r.isStarted() {
+		r.reason = placement.ReasonGateway
+	}
 	// The source of an ended broadcast may never hear of the next.
 	isNewBroadcast := r.proof.Ended && location.Epoch > r.location.Epoch
 	r.learnLocation(location, now)

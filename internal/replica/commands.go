@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,14 +56,33 @@ func (h *Hub) HoldReplica(location cluster.StreamLocation, sources []cluster.Nod
 }
 
 // SetSources replaces the sources of the replica of stream, in order of preference, and moves it
-// to the first one that has not failed recently.
+// to the first one that has not failed recently. It moves to another region only after a probe.
 func (h *Hub) SetSources(stream string, sources []cluster.NodeID) {
 	h.updateReplica(stream, func(r *Replica) {
-		r.upstream.listedSources = slices.Clone(sources)
-		if len(sources) > 0 {
+		r.upstream.listedSources, r.upstream.proposed = slices.Clone(sources), ""
+		switch {
+		case len(sources) == 0:
+		case r.upstream.source != "" && h.estimateRoundTrip(sources[0]) > 0:
+			r.proposeSource(sources[0], time.Now())
+		default:
 			r.selectSource(time.Now())
 		}
 	})
+}
+
+// SetReason records why the replica of stream was started, unless that is known.
+func (h *Hub) SetReason(stream string, reason placement.ReplicaReason) {
+	h.updateReplica(stream, func(r *Replica) { r.reason = cmp.Or(r.reason, reason) })
+}
+
+func (r *Replica) getReason() placement.ReplicaReason {
+	switch {
+	case r.isOrigin && r.location.Owner == r.hub.options.Self:
+		return placement.ReasonOwner
+	case r.isOrigin:
+		return placement.ReasonBackup
+	}
+	return cmp.Or(r.reason, placement.ReasonArrival)
 }
 
 // SetDraining marks the replica of stream as draining, or removes the mark. Marking ends its
@@ -97,6 +117,9 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 			SubscriberCount: len(r.subscribers),
 			Current:         len(r.segments) > 0 && now.Sub(r.getProofTime()) <= reportedCurrentAge,
 			Draining:        r.IsDraining(),
+			IsLate:          r.upstream.isLate,
+			Reason:          r.getReason(),
+			StartedAtMillis: r.startedAt.UnixMilli(),
 		})
 	})
 	return reports

@@ -118,7 +118,10 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 		}
 	}
 	received, isIntact := h.decodeSegment(header, body, now)
-	h.acceptPayload(from, header, isIntact, now, func(r *Replica) { r.addSegment(received, now) })
+	h.acceptPayload(from, header, isIntact, now, func(r *Replica) {
+		r.recordTransit(from, received, now)
+		r.addSegment(received, now)
+	})
 }
 
 // acceptPayload calls add with the lock of a started replica, or replaces a source whose payload has a wrong digest.

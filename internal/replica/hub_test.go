@@ -50,9 +50,11 @@ func TestChainStaysFreshAndRetainsFewSegments(t *testing.T) {
 		c.observeReplicas(3*time.Minute, proofInterval+3*(roundTrip+batchDelay+5*time.Millisecond), replicas...)
 
 		assertEqual(t, "report of b", c.getReport("b"),
-			placement.ReplicaReport{Stream: testStream, Source: "a", Depth: 2, SubscriberCount: 1, Current: true})
+			placement.ReplicaReport{Stream: testStream, Source: "a", Depth: 2, SubscriberCount: 1, Current: true,
+				Reason: placement.ReasonArrival, StartedAtMillis: c.getReport("b").StartedAtMillis})
 		assertEqual(t, "report of owner", c.getReport("owner"),
-			placement.ReplicaReport{Stream: testStream, SubscriberCount: 1, Current: true})
+			placement.ReplicaReport{Stream: testStream, SubscriberCount: 1, Current: true,
+				Reason: placement.ReasonOwner, StartedAtMillis: c.getReport("owner").StartedAtMillis})
 		assertEqual(t, "copy rate of b", c.hubs["b"].GetCopyBps(), testBitrateBps)
 		assertEqual(t, "retained segments", len(replicas[2].GetSnapshot().Segments), 3)
 		assertEqual(t, "charged bytes", c.chargedBytes.Load(), int64(3*len(c.listSaved())*c.listSaved()[0].Size))

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -136,7 +138,7 @@ func (r *Replica) leaveOrigin(now time.Time) {
 	if !r.isOrigin {
 		return
 	}
-	r.isOrigin = false
+	r.isOrigin, r.reason = false, cmp.Or(r.reason, placement.ReasonFormerOrigin)
 	r.rejectUnservedSubscribers()
 	if r.isInUse(now) {
 		r.selectSource(now)

@@ -126,6 +126,9 @@ func (r *Replica) handleProbeReply(from cluster.NodeID, received status, now tim
 	if received.hasRoute && r.isStarted() {
 		r.learnLocation(received.location, now)
 	}
+	if r.acceptProposal(from, received, now) {
+		return
+	}
 	candidates := r.listCandidates()
 	index := slices.IndexFunc(candidates, func(listed candidate) bool { return listed.server == from })
 	if index < 0 || u.source == "" || u.source == from {

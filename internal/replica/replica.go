@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -74,6 +75,8 @@ type Replica struct {
 	location              cluster.StreamLocation
 	removed               bool
 
+	startedAt      time.Time
+	reason         placement.ReplicaReason // "" unless a command or a subscriber has started the replica.
 	isOrigin       bool
 	publishedAt    time.Time
 	referenceCount int
@@ -102,6 +105,7 @@ func newReplica(hub *Hub, stream string) *Replica {
 	r := &Replica{
 		hub:          hub,
 		stream:       stream,
+		startedAt:    time.Now(),
 		started:      make(chan struct{}),
 		changed:      make(chan struct{}),
 		partsChanged: make(chan struct{}),

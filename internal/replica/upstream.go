@@ -55,6 +55,9 @@ type upstream struct {
 	// isRelay is true once a subscriber has made this gateway copy from an origin.
 	isRelay           bool
 	needsPredecessors bool
+	// proposed replaces source once it has answered a probe. isLate is the result of recordTransit.
+	proposed cluster.NodeID
+	isLate   bool
 	// progressAt is the start of the wait for the segment of a pending proof.
 	progressAt   time.Time
 	failedAt     map[cluster.NodeID]time.Time
@@ -106,7 +109,7 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 	u.source, u.ancestors = next.server, nil
 	u.responsive, u.current, u.fresher = alternative{}, alternative{}, alternative{}
 	u.subscribedAt, u.heardAt, u.progressAt = now, now, now
-	u.hasAnswered, u.isSourceSaturated = false, false
+	u.hasAnswered, u.isSourceSaturated, u.isLate, u.proposed = false, false, false, ""
 	if u.source != "" {
 		u.ancestors = []cluster.NodeID{u.source}
 		link := r.hub.getLink(u.source)
