@@ -27,10 +27,11 @@ type simCommand struct {
 	Report   string  `type:"path" placeholder:"FILE" help:"Write the JSON report to this file."`
 	baseline.Flags
 	workload.Access
-	Directories int           `default:"3" help:"Directory nodes per region."`
-	Ramp        time.Duration `default:"30s" help:"Virtual time in which the initial audience joins."`
-	Settle      time.Duration `default:"20s" help:"Virtual time between the ramp and the measured period."`
-	CPUProfile  string        `type:"path" placeholder:"FILE" help:"Write a CPU profile to this file."`
+	Directories        int                          `default:"3" help:"Directory nodes per region."`
+	Ramp               time.Duration                `default:"30s" help:"Virtual time in which the initial audience joins."`
+	Settle             time.Duration                `default:"20s" help:"Virtual time between the ramp and the measured period."`
+	StandbyPreparation simulator.StandbyPreparation `enum:"none,replicas,connections" default:"none" help:"What exists at a viewer's standby in another region before a failure: ${enum}."`
+	CPUProfile         string                       `type:"path" placeholder:"FILE" help:"Write a CPU profile to this file."`
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
@@ -58,7 +59,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		debug.SetMemoryLimit(simMemoryLimitBytes)
 	}
 	result, err := simulator.SimulateWorkload(ctx, scenario, simulator.Options{
-		Policy: policy, Access: c.Access, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle,
+		Policy: policy, Access: c.Access, DirectoryCount: c.Directories, Ramp: c.Ramp, Settle: c.Settle, StandbyPreparation: c.StandbyPreparation,
 		ReportProgress: func(now time.Duration) {
 			if now%simProgressInterval == 0 {
 				fmt.Fprintf(os.Stderr, "virtual time %v of %v\n", now, scenario.Duration)

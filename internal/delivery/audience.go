@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -20,6 +21,10 @@ const maxBurstTime = timeouts.OwedAge - timeouts.ResumeAllowance
 type audience struct {
 	stream  string
 	replica *replica.Replica
+
+	// sampledViewerCount is the number of slots at the last maintenance.
+	sampledViewerCount atomic.Int32
+	standbyPlan        atomic.Pointer[standbyPlan]
 
 	// Guarded by slotTable.mu.
 	admittedCount uint64

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -9,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -51,7 +53,7 @@ func (s *Service) announceLostBodies(lost lostBodies) {
 			region = s.options.Self.Region
 		}
 		serverCount := max(len(roster.ListMembers(cluster.RoleServer, region)), minNoticeCount)
-		for _, other := range SelectStandbys(roster, region, token.Claims{Server: s.options.Self.ID}, serverCount, 1) {
+		for _, other := range s.listNearestServers(roster, region, serverCount, 1) {
 			s.sendLostBodies(other.ID, viewerIDs)
 		}
 	}
@@ -59,10 +61,22 @@ func (s *Service) announceLostBodies(lost lostBodies) {
 
 // requestLostBodies covers the time from this server's start to the next repetition of the notices.
 func (s *Service) requestLostBodies() {
-	self := &s.options.Self
-	for _, other := range SelectStandbys(s.options.Roster.GetRoster(), self.Region, token.Claims{Server: self.ID}, 1, FarStandbyCount) {
+	for _, other := range s.listNearestServers(s.options.Roster.GetRoster(), s.options.Self.Region, 1, placement.FarStandbyCount) {
 		s.sendLostBodies(other.ID, nil)
 	}
+}
+
+// listNearestServers returns up to nearCount other servers, from region onward, and then the first of each of farCount further regions.
+func (s *Service) listNearestServers(roster *cluster.Roster, region string, nearCount, farCount int) []cluster.Member {
+	regions, self := append([]string{region}, roster.ListNearestRegions(region)...), token.Claims{Server: s.options.Self.ID}
+	servers := SelectMembers(roster, cluster.RoleServer, regions, self, nearCount)
+	for range farCount {
+		regions = slices.DeleteFunc(regions, func(region string) bool {
+			return slices.ContainsFunc(servers, func(server cluster.Member) bool { return server.Region == region })
+		})
+		servers = append(servers, SelectMembers(roster, cluster.RoleServer, regions, self, 1)...)
+	}
+	return servers
 }
 
 func (s *Service) sendLostBodies(to cluster.NodeID, viewerIDs map[uint64]uint64) {

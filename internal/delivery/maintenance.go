@@ -37,6 +37,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		requiredBps := watching.computeRequiredBitrate()
+		watching.sampledViewerCount.Store(int32(len(watching.slots)))
 		for visited := range watching.slots {
 			visited.mu.Lock()
 			if table.removeIfExpired(now, visited) {

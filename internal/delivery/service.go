@@ -35,6 +35,8 @@ type Router interface {
 	ConfirmOffline(ctx context.Context, request placement.RouteRequest) bool
 	// IsIsolated reports whether the server's region is cut off from all others.
 	IsIsolated() bool
+	// GetStandbyShares returns where the viewers of the server's region should resume if it fails, or nil.
+	GetStandbyShares() *placement.StandbyShares
 	// HasWaitingViewers reports whether displaced viewers of region are waiting for capacity anywhere.
 	HasWaitingViewers(region string) bool
 }

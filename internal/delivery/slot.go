@@ -22,8 +22,8 @@ type slot struct {
 	// enteredAt is when the viewer joined the stream or switched to it, or zero if it has resumed here.
 	enteredAt time.Time
 
-	// standbyRoster is the roster from which the viewer's standby servers were chosen.
-	standbyRoster atomic.Pointer[cluster.Roster]
+	// standbyPlan has determined the standby servers that the viewer knows.
+	standbyPlan atomic.Pointer[standbyPlan]
 
 	// Guarded by slotTable.mu.
 	pendingSwitch pendingSwitch

@@ -9,27 +9,44 @@ import (
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 )
 
-// FarStandbyCount standbys in other regions let a viewer resume in time after two regions have failed.
-const FarStandbyCount = 2
+// standbyPlan is what determines the standbys of one audience. It is immutable.
+type standbyPlan struct {
+	roster *cluster.Roster
+	placement.StandbyAudience
+}
 
-// SelectStandbys returns up to nearCount servers for a viewer of region to resume at, the nearest
-// first, and then one of each of farCount further regions.
-func SelectStandbys(roster *cluster.Roster, region string, viewer token.Claims, nearCount, farCount int) []cluster.Member {
-	regions := append([]string{region}, roster.ListNearestRegions(region)...)
-	standbys := SelectMembers(roster, cluster.RoleServer, regions, viewer, nearCount)
-	for range farCount {
-		regions = slices.DeleteFunc(regions, func(region string) bool {
-			return slices.ContainsFunc(standbys, func(standby cluster.Member) bool { return standby.Region == region })
-		})
-		standbys = append(standbys, SelectMembers(roster, cluster.RoleServer, regions, viewer, 1)...)
+// getStandbyPlan returns the same pointer until the standbys of watching may have changed.
+func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
+	self, location := &s.options.Self, watching.replica.GetSnapshot().Location
+	current := standbyPlan{s.options.Roster.GetRoster(), placement.StandbyAudience{
+		Location:   cluster.StreamLocation{Stream: watching.stream, Owner: location.Owner, Backup: location.Backup},
+		GroupCount: placement.CountStandbyGroups(int(watching.sampledViewerCount.Load()), location.BitrateBps, self.CapacityBps),
+		Server:     self.ID, Shares: s.options.Router.GetStandbyShares(),
+	}}
+	plan := watching.standbyPlan.Load()
+	if plan == nil || *plan != current {
+		plan = new(current)
+		watching.standbyPlan.Store(plan)
 	}
-	return standbys
+	return plan
+}
+
+// DescribeAudience returns the viewers of stream on server, as far as this server knows them.
+func (s *Service) DescribeAudience(stream string, server cluster.NodeID) placement.StandbyAudience {
+	s.slots.mu.Lock()
+	watching := s.slots.audiences[stream]
+	s.slots.mu.Unlock()
+	if watching == nil || server != s.options.Self.ID {
+		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: stream}, Server: server}
+	}
+	return s.getStandbyPlan(watching).StandbyAudience
 }
 
 // SelectMembers returns up to count available members other than viewer.Server, from the first of
-// regions onward. The viewer ID spreads the audience of one server over its region.
+// regions onward. The viewer ID spreads the viewers over a region.
 func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, viewer token.Claims, count int) []cluster.Member {
 	var selected []cluster.Member
 	for _, region := range regions {
@@ -50,20 +67,20 @@ func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, 
 
 func isAvailable(member cluster.Member) bool { return member.Live && member.AcceptsClients() }
 
-// setStandbyHeader names the viewer's standby servers in its first response, and after a change of the membership.
+// setStandbyHeader names the viewer's standby servers in its first response, and when they may have changed.
 // Ahead of a planned move the first one is this server, to which the viewer returns if the target fails.
 func (p *poll) setStandbyHeader(header http.Header) {
-	self, roster := &p.service.options.Self, p.service.options.Roster.GetRoster()
+	self, plan := &p.service.options.Self, p.service.getStandbyPlan(p.slot.audience)
 	p.slot.mu.Lock()
 	wasOwnStandby, isOwnStandby := p.slot.departure.isOwnStandby, p.slot.lease.GetMoveTarget(time.Now()) != ""
 	p.slot.departure.isOwnStandby = isOwnStandby
 	p.slot.mu.Unlock()
-	if p.slot.standbyRoster.Swap(roster) == roster && isOwnStandby == wasOwnStandby {
+	if p.slot.standbyPlan.Swap(plan) == plan && isOwnStandby == wasOwnStandby {
 		return
 	}
-	standbys := SelectStandbys(roster, self.Region, token.Claims{ViewerID: p.slot.viewerID, Server: self.ID}, 1, FarStandbyCount)
+	standbys := plan.SelectStandbys(plan.roster, self.Region, plan.GetGroup(p.slot.viewerID), 1, placement.FarStandbyCount)
 	if isOwnStandby {
-		standbys = slices.Insert(standbys[:min(len(standbys), FarStandbyCount)], 0, *self)
+		standbys = slices.Insert(standbys[:min(len(standbys), placement.FarStandbyCount)], 0, *self)
 	}
 	urls := make([]string, len(standbys))
 	for index, standby := range standbys {

@@ -55,7 +55,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	})
 	guard := &access.Guard{Self: m.self.ID, Policies: m.privacy, Signer: m.signer}
 	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
-	hls.RegisterSteering(mux, m.metadata, m.signer)
+	hls.RegisterSteering(mux, m.metadata, m.signer, service.DescribeAudience)
 	service.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, m.self, m.metadata)
 	web.RegisterDashboard(mux)

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -90,7 +89,7 @@ func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[
 		if bestPreferred && !preferred {
 			continue
 		}
-		score := float64(server.capacityBps.Load()) / -math.Log(computeUniformScore(key, server.hash))
+		score := computeWeightedScore(key, server.hash, float64(server.capacityBps.Load()))
 		if score > bestScore || preferred != bestPreferred {
 			best, bestScore, bestPreferred = server, score, preferred
 		}

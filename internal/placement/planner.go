@@ -55,6 +55,7 @@ func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round.areReportsLate = p.areReportsLate(round.now)
 	round.measureRegion()
 	round.withholdCapacity()
+	round.planStandbyShares()
 	round.replaceSilentServers()
 	p.activeMutex.Lock()
 	streams := p.activeStreams

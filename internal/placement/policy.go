@@ -10,8 +10,8 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// Policy is the routing and planning state of one directory node. RouteViewer, ChooseSources and
-// IsIsolated are safe for concurrent use with every method, given one random source per goroutine.
+// Policy is the routing and planning state of one directory node. RouteViewer, ChooseSources,
+// GetStandbyShares and IsIsolated are safe for concurrent use with every method, given one random source per goroutine.
 // The caller serializes all other methods.
 type Policy interface {
 	// SetRoster replaces the membership.
@@ -31,6 +31,8 @@ type Policy interface {
 	// IsIsolated reports whether the region appears to be cut off: most of its replicas are stale,
 	// and the summaries of all other regions have stopped.
 	IsIsolated(now time.Time) bool
+	// GetStandbyShares returns where the region's viewers should resume if it fails, or nil.
+	GetStandbyShares() *StandbyShares
 	// RouteViewer chooses a server for one viewer of a stream that SetStream has recorded.
 	RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision
 	// ListEntryServers returns the healthy servers of region, as far as this node knows them.
@@ -73,7 +75,7 @@ type RouteRequest struct {
 	// ViewerID is 0 for ViewerNew.
 	ViewerID uint64
 	// EntryServer is the server that has received the join and has capacity for it, but lacks the
-	// stream. If it is the target, it hosts the stream. It is "" for any other lookup.
+	// stream or IsInReserve. If it is the target, it hosts the stream. It is "" for any other lookup.
 	EntryServer cluster.NodeID
 	// CanMove is true if a planned move from EntryServer costs the viewer only one handshake. Some
 	// HLS players keep sending every request to their first server.

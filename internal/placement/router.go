@@ -92,6 +92,11 @@ func (l *lookup) chooseTarget() Decision {
 	if decision.Target != "" {
 		return decision
 	}
+	if l.isEntryInReserve() { // No other server is better.
+		if decision = l.hostAtEntryServer(); decision.Target != "" {
+			return decision
+		}
+	}
 	mayAskElsewhere := !hasSummary && !l.Forwarded && !l.IsLastAttempt
 	if mayAskElsewhere && (l.policy.degraded.Load() || !l.hasUsableServer()) {
 		if target := l.chooseOtherDirectory(); target != "" {
@@ -130,8 +135,9 @@ func (l *lookup) routeToNearestRegion(lastResort bool) (decision Decision, hasSu
 		l.mode = l.selectMode(region.name == ownRegion, index == 0, lastResort)
 		if region.name != ownRegion {
 			if offer := region.getOffer(l.now); offer != nil {
-				hasSummary = true
-				decision.Target = l.routeToOffer(offer, index == 0)
+				if hasSummary = true; lastResort || index == 0 || l.Kind != ViewerNew || offer.allowsSpill() {
+					decision.Target = l.routeToOffer(offer, index == 0)
+				}
 			}
 		} else if lastResort || !l.policy.degraded.Load() {
 			if index == 0 {
@@ -174,9 +180,7 @@ func (l *lookup) selectMode(isOwnRegion, isViewerRegion, lastResort bool) estima
 		mode.kind = ViewerNew
 	case l.Kind == ViewerNew && isOwnRegion:
 		mode.lenient = true // Anybody can send lookups, whereas a token proves a viewer.
-		if l.stream.demand.replicaTarget.Load() > 1 {
-			mode.reserveShare = l.policy.settings.SmallStreamReserve
-		}
+		mode.reserveShare = l.getReserveShare()
 	}
 	if l.policy.settings.SlotCredits { // This node owns one of every len(directories) slots.
 		mode.lenient, mode.bitrateBps = false, mode.bitrateBps*int64(len(l.topology.directories))
@@ -193,6 +197,9 @@ func (l *lookup) routeInRegion() Decision {
 		return Decision{Target: l.recordRedirect(server), HasReplica: len(commands) > 0, Commands: commands}
 	}
 	if replica == nil {
+		if l.isEntryInReserve() {
+			return Decision{}
+		}
 		return l.hostAtEntryServer() // Its lookup is newer than its report.
 	}
 	return Decision{Target: l.recordRedirect(replica.server), HasReplica: true}

@@ -26,9 +26,12 @@ type Settings struct {
 	// MoveCopyShare is the share by which a region may receive more copies, so that entry servers send
 	// the first segments of streams that they will not host. Beyond that, they redirect such joins.
 	MoveCopyShare float64
-	// SmallStreamReserve is the share of each server's capacity that streams with several replicas
-	// leave to small streams while another region has capacity.
+	// SmallStreamReserve is the share of each server's capacity that a surging stream leaves to others
+	// while another region has capacity. Other streams with several replicas leave half of it.
 	SmallStreamReserve float64
+	// StandbyFreeShare of its free capacity, and at most StandbyCapacityShare of its capacity, is what a
+	// region takes of a failed region's viewers before farther regions do.
+	StandbyFreeShare, StandbyCapacityShare float64
 	// Prefetch starts a replica while the redirect to it is in flight.
 	Prefetch bool
 	// MaxFanOut is the number of subscribers from which a replica is a source of last resort.
@@ -61,7 +64,9 @@ func DefaultSettings() Settings {
 		HostingRule:            HostOnSurge,
 		SurgeViewersPerServer:  0.2,
 		MoveCopyShare:          0.05,
-		SmallStreamReserve:     0.01,
+		SmallStreamReserve:     0.015,
+		StandbyFreeShare:       0.5,
+		StandbyCapacityShare:   0.2,
 		Prefetch:               true,
 		MaxFanOut:              8,
 		MaxDepth:               4,
@@ -101,8 +106,11 @@ func (s Settings) ValidateValues() error {
 			return fmt.Errorf("setting %s is %d, expected at least %d", setting.name, setting.value, setting.minimum)
 		}
 	}
-	if s.SmallStreamReserve < 0 || s.SmallStreamReserve > ampleCapacityShare {
-		return fmt.Errorf("setting SmallStreamReserve is %v, expected 0 to %v", s.SmallStreamReserve, ampleCapacityShare)
+	if s.SmallStreamReserve < 0 || s.SmallStreamReserve > maxReserveShare {
+		return fmt.Errorf("setting SmallStreamReserve is %v, expected 0 to %v", s.SmallStreamReserve, maxReserveShare)
+	}
+	if !(min(s.StandbyFreeShare, s.StandbyCapacityShare) > 0 && max(s.StandbyFreeShare, s.StandbyCapacityShare) <= 1) {
+		return fmt.Errorf("settings StandbyFreeShare and StandbyCapacityShare are %v and %v, expected above 0 and at most 1", s.StandbyFreeShare, s.StandbyCapacityShare)
 	}
 	if rules := []HostingRule{HostOnSurge, HostOnJoinRate, HostBelowTarget}; !slices.Contains(rules, s.HostingRule) {
 		return fmt.Errorf("setting HostingRule is %q, expected one of %q", s.HostingRule, rules)

@@ -17,7 +17,7 @@ const (
 	maxSummaryServers = 256
 	// localReserveShare of each server's capacity is not offered to new viewers of other regions.
 	// Many directory nodes spend the same offer, so its last slots would mostly cause refusals.
-	localReserveShare = 0.01
+	localReserveShare = 0.015
 	// returnReserveShare of a server's capacity must stay free when a spilled viewer returns to it. Viewers
 	// spill only from full servers, so this is the hysteresis between the two.
 	returnReserveShare = 0.1
@@ -31,12 +31,14 @@ type regionState struct {
 	offer atomic.Pointer[regionOffer]
 }
 
-// regionOffer is the newest summary of another region. Only its servers' budgets change.
+// regionOffer is the newest summary of another region. Only its allowance and its servers' budgets change.
 type regionOffer struct {
+	allowance
 	region           string
 	directory        cluster.NodeID
 	expiresAt        instant
 	newViewerFreeBps int64
+	capacityBps      int64 // Of the region's live servers.
 	// servers have free capacity. entryServers also has the full ones, which still redirect viewers.
 	servers, entryServers []*serverState
 }
@@ -108,7 +110,14 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 		server.newViewerFreeBps.Store(offered.NewViewerFreeBps)
 		server.displacedFreeBps.Store(offered.DisplacedFreeBps)
 	}
-	p.ensureRegion(summary.Region).offer.Store(offer)
+	for _, member := range roster.ListMembers(cluster.RoleServer, summary.Region) {
+		if member.Live {
+			offer.capacityBps += member.CapacityBps
+		}
+	}
+	region, now := p.ensureRegion(summary.Region), p.convertTime(wallTime)
+	p.setAllowance(now, offer, region.getOffer(now))
+	region.offer.Store(offer)
 	p.offersExpireAt.Store(int64(offer.expiresAt))
 }
 
@@ -129,6 +138,7 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 		}
 	}
 	if !l.repeated {
+		offer.spilledBps.Add(l.location.BitrateBps)
 		server.pendingBps.Add(l.location.BitrateBps * int64(len(l.topology.directories)))
 		l.stream.demand.spillCount.Add(1)
 		l.policy.activateStream(l.stream)
@@ -154,10 +164,11 @@ func (l *lookup) appendRedirectDirectories(candidates []cluster.NodeID, region s
 	return candidates
 }
 
-// routeReturningViewer returns a server of a spilled viewer's own region, or "" if that lacks room.
+// routeReturningViewer returns a server of a spilled viewer's own region, or "" if that lacks room
+// or has received enough returns for now.
 func (l *lookup) routeReturningViewer() cluster.NodeID {
 	offer := l.listRegions()[0].getOffer(l.now)
-	if offer == nil || l.policy.areReportsLate(l.now) {
+	if offer == nil || l.policy.areReportsLate(l.now) || !offer.takeReturn(l.location.BitrateBps) {
 		return ""
 	}
 	l.mode = estimateMode{kind: ViewerNew, bitrateBps: l.location.BitrateBps, reserveShare: returnReserveShare}

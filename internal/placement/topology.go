@@ -26,6 +26,7 @@ type regionPolicy struct {
 	refusesNewViewersUntil atomic.Int64 // An instant. See DisplacedPriorityDuration.
 	offersExpireAt         atomic.Int64 // An instant: the expiry of the newest summary, or 0.
 	reportsLateAt          atomic.Int64 // An instant. See measureLateness.
+	standbyShares          atomic.Pointer[StandbyShares]
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.

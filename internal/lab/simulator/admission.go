@@ -12,7 +12,9 @@ func (s *server) handleJoin(at time.Duration, q *request) {
 	r, route := s.region, q.buildRouteRequest()
 	hasSlot := s.hasSlot(q)
 	held, d := s.replicas[q.stream.index], s.getDirectory()
-	if q.hopCount > 0 || d == nil || held != nil && !held.isDraining || !hasSlot && s.budget.GetFreeBps(route.Kind) == 0 {
+	freeBps := s.budget.GetFreeBps(route.Kind)
+	isInReserve := route.Kind == placement.ViewerNew && placement.IsInReserve(freeBps, s.member.CapacityBps)
+	if q.hopCount > 0 || d == nil || held != nil && !held.isDraining && !isInReserve || !hasSlot && freeBps == 0 {
 		s.admitViewer(at, q)
 		return
 	}

@@ -145,13 +145,14 @@ func (s *simulation) stopNodes(e workload.Event, state nodeState, duration time.
 func (s *server) dropState() {
 	r := s.region
 	for _, held := range s.listReplicas() {
+		standbysByGroup, audience := held.listStandbyGroups()
 		held.removeFromServer(r.now)
 		for _, child := range held.subscribers {
 			s.rejectSubscriber(r.now, child.replica, false)
 		}
 		for _, lost := range slices.Clone(held.slots) {
 			lost.releaseSlot(r.now)
-			lost.displaceViewer(r.now, s.state)
+			lost.displaceViewer(r.now, s.state, standbysByGroup[audience.GetGroup(lost.viewer.id)])
 		}
 	}
 	s.resetState()
@@ -163,13 +164,13 @@ func (s *server) dropState() {
 }
 
 // displaceViewer tells the viewer of a released slot that its server has failed in the manner of state.
-func (s *slot) displaceViewer(at time.Duration, state nodeState) {
+func (s *slot) displaceViewer(at time.Duration, state nodeState, standbys []*node) {
 	r, v, polledAt := s.replica.server.region, s.viewer, s.replica.receivedAt
 	first := s.first
 	if first == nil {
 		r.scheduleCall(v.region, at, func(at time.Duration) {
 			if v.isServedBy(s) {
-				v.loseServer(at, polledAt, state)
+				v.loseServer(at, polledAt, state, standbys)
 			}
 		})
 		return

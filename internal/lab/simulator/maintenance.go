@@ -29,6 +29,9 @@ type stallRecord struct {
 func (r *region) maintainServers(at time.Duration) {
 	for _, s := range r.servers {
 		if s.state == nodeRunning {
+			if d := s.getDirectory(); d != nil {
+				s.standbyShares = s.standbyShares.SelectNewer(d.policy.GetStandbyShares())
+			}
 			s.moveExcessViewers(at)
 			s.reportStalledCopies(at)
 		}

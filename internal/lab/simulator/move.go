@@ -69,7 +69,7 @@ func (v *viewer) followMove(at time.Duration, previous, reserved *slot) {
 	v.adoptSlot(at, reserved)
 	v.sendToSlot(at, func(at time.Duration) {
 		if reserved.state == slotReleased {
-			reserved.displaceViewer(at, nodeKilled)
+			reserved.displaceViewer(at, nodeKilled, reserved.listUngroupedStandbys())
 			return
 		}
 		reserved.lease.BeginRequest(convertTime(at))

@@ -113,6 +113,9 @@ func (r *region) startNodes() {
 	}
 	r.repeatCall(placement.SummaryInterval, r.sendSummary)
 	r.repeatCall(maintenanceInterval, r.maintainServers)
+	if r.simulation.options.StandbyPreparation == PrepareReplicas {
+		r.repeatCall(preparationInterval, r.prepareReplicas)
+	}
 	for _, s := range r.servers {
 		r.repeatCall(reportCheckInterval, s.sendReportIfDue)
 	}

@@ -45,7 +45,7 @@ func (q *request) sendTo(at time.Duration, target *node) {
 		q.reportFailure(home, at+roundTrip)
 		return
 	}
-	if q.join.refusedBy != target {
+	if q.join.connectedNode != target {
 		home.countConnection(at)
 		policy.RecordDial(at, q.attempt)
 		at += roundTrip
@@ -92,7 +92,7 @@ func (q *request) sendDecision(sender *node, at time.Duration, decision placemen
 		if home := q.viewer.region; q.isResume && !q.join.isRefused && home.simulation.isMeasured(at) {
 			home.measurements.DroppedViewerCount++
 		}
-		q.join.isRefused, q.join.refusedBy = true, sender
+		q.join.isRefused, q.join.connectedNode = true, sender
 		q.join.policy.RecordRefusal(at, q.attempt, (decision.RetryAfter + time.Second - 1).Truncate(time.Second), lacksCapacity)
 	})
 }

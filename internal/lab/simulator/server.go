@@ -34,6 +34,8 @@ type server struct {
 	hasQueued bool
 	copyBps   int64
 
+	standbyShares *placement.StandbyShares
+
 	replicas    map[int]*replica // By stream index.
 	connections map[*server]*peerConnection
 	gateways    [][]*server // By region index. Immutable.

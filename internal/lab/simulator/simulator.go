@@ -44,6 +44,8 @@ type Options struct {
 	// The initial audience joins during Ramp, and the measured period starts Settle later.
 	Ramp   time.Duration
 	Settle time.Duration
+	// StandbyPreparation may be "" for PrepareNothing.
+	StandbyPreparation StandbyPreparation
 	// ReportProgress, if set, is called once per virtual second with the virtual time.
 	ReportProgress func(now time.Duration)
 }

@@ -1,11 +1,10 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
-	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -36,8 +35,8 @@ type join struct {
 	policy    *retry.Policy[*node]
 	// wakeAt is the time of the earliest scheduled call of advanceJoin.
 	wakeAt time.Duration
-	// refusedBy is the node of the last refusal, to which a connection is open.
-	refusedBy     *node
+	// connectedNode has an open connection, after a refusal or as a spare.
+	connectedNode *node
 	redirectCount int32
 	// isResume is true if the viewer has lost its server.
 	isRaid, isResume, isRefused, hasFailedRegion bool
@@ -73,15 +72,6 @@ func (v *viewer) startJoin(at time.Duration, started *join, current *server) {
 	id := started.policy.Advance(at).Attempt
 	started.policy.RecordRedirect(at, id, &current.node, false)
 	started.policy.RecordCompletion(at, id, false)
-	started.policy.SetStandbys(v.listStandbys(current))
-}
-
-func (v *viewer) listStandbys(current *server) (standbys []*node) {
-	s := v.region.simulation
-	for _, member := range delivery.SelectStandbys(s.roster, current.region.name, token.Claims{ViewerID: v.id, Server: current.member.ID}, 1, delivery.FarStandbyCount) {
-		standbys = append(standbys, &s.serversByID[member.ID].node)
-	}
-	return standbys
 }
 
 func (v *viewer) handleArrival() {
@@ -147,6 +137,7 @@ func (v *viewer) leaveStream(at time.Duration) {
 func (v *viewer) switchChannel(at time.Duration) {
 	v.sendToSlot(at, v.slot.endRequest)
 	v.startJoin(at, &join{arrivedAt: v.switches[0].At, isRaid: true}, v.slot.replica.server)
+	v.join.policy.SetStandbys(v.slot.listUngroupedStandbys())
 	v.stream, v.switches = v.region.simulation.streams[v.switches[0].Stream], v.switches[1:]
 	v.join.policy.CancelAttempts(at)
 	v.advanceJoin(at)
@@ -154,18 +145,21 @@ func (v *viewer) switchChannel(at time.Duration) {
 
 // loseServer starts the resume of a viewer whose poll has been open since polledAt, when its server
 // fails in the manner of state.
-func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState) {
+func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState, standbys []*node) {
 	lost, resume := v.slot.replica.server, &join{arrivedAt: at, isResume: true}
 	v.startJoin(polledAt, resume, lost)
+	if resume.policy.SetStandbys(standbys); v.region.simulation.options.StandbyPreparation == PrepareConnections {
+		resume.connectedNode = findFarStandby(standbys, lost.region)
+	}
 	poll := &request{viewer: v, join: resume, attempt: resume.policy.Advance(polledAt).Attempt, stream: v.stream, previous: v.slot, isResume: true}
-	switch standbys := v.listStandbys(lost); {
+	switch {
 	case state == nodeKilled:
 		poll.reportFailure(v.region, at+getClientRoundTrip(v.region, lost.region)/2)
 	case state == nodeIsolated && len(standbys) > 0:
 		// The server answers polls until it gives up the viewer. A standby stands in for its lookup.
 		target := standbys[0]
 		if target.state == nodeIsolated {
-			target = standbys[len(standbys)-1]
+			target = cmp.Or(findFarStandby(standbys, lost.region), target)
 		}
 		releaseAge := timeouts.MinEvacuationAge + v.region.drawDuration(timeouts.MaxProofAge-timeouts.MinEvacuationAge)
 		poll.reportRedirect(v.region, at+releaseAge, target, 0)

@@ -47,7 +47,7 @@ func (f *fixture) checkEntryList(query, expected string) {
 
 func TestEntryListHasHealthyServersWeightedByFreeCapacity(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const west = "west-server-0=1000 west-server-1=1000"
+		const west = "west-server-0=995 west-server-1=995"
 		busy := f.servers["east-server-1"]
 		busy.updateState(func() { busy.freeBps = capacityBps / 4 })
 		time.Sleep(time.Second)
@@ -74,7 +74,7 @@ func TestServerAtItsConnectionLimitGetsNoViewers(t *testing.T) {
 			for range 20 {
 				checkMatch(t, f.lookUp(chessURL, http.StatusTemporaryRedirect), "http://"+other+"/.*")
 			}
-			f.checkEntryList("", other+"=1010 west-server-0=1000 west-server-1=1000")
+			f.checkEntryList("", other+"=1010 west-server-0=995 west-server-1=995")
 			f.servers[full].isAtConnectionLimit.Store(false)
 		}
 	})

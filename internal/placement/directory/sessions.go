@@ -69,7 +69,10 @@ func (s *Service) sendSessionCommands(ctx context.Context, stream directorypb.Di
 	for ctx.Err() == nil {
 		sentAt := time.Now()
 		holds, heartbeatAt := s.knownHolds.ListHolds(sentAt), sentAt.Add(timing.GetTimeUntilTick(wire.HeartbeatInterval))
-		err := stream.Send(&directorypb.Command{Isolated: s.options.Policy.IsIsolated(sentAt), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds}})
+		err := stream.Send(&directorypb.Command{
+			Isolated: s.options.Policy.IsIsolated(sentAt), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds},
+			StandbyShares: wire.EncodeShares(s.options.Policy.GetStandbyShares()),
+		})
 		for isDue := false; err == nil && !isDue; {
 			delay, holdsChanged := s.knownHolds.ComputeUpdateDelay(time.Now(), sentAt, holds)
 			select {
@@ -139,6 +142,19 @@ func (s *Service) expireSessions(now time.Time) {
 func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
 	delete(s.sessions, server)
 	s.options.Policy.RemoveServer(now, server)
+}
+
+// DescribeAudience returns the viewers of stream on server, as far as this node knows them.
+func (s *Service) DescribeAudience(stream string, server cluster.NodeID) placement.StandbyAudience {
+	audience := placement.StandbyAudience{Location: s.GetLocation(stream), Server: server, Shares: s.options.Policy.GetStandbyShares()}
+	audience.Location.Stream = stream
+	member, _ := s.options.Metadata.GetRoster().GetMember(server)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.sessions[server]; current != nil && current.replicas[stream].ViewerCount > 0 {
+		audience.GroupCount = placement.CountStandbyGroups(current.replicas[stream].ViewerCount, audience.Location.BitrateBps, member.CapacityBps)
+	}
+	return audience
 }
 
 // countReportingServers requires s.mutex.

@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/raid"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -68,6 +69,9 @@ func newFixture(t testing.TB) *fixture {
 	})
 	f.service.openSession = f.openSession
 	f.service.blockReload = f.blockReload
+	f.service.describeAudience = func(stream string, server cluster.NodeID) placement.StandbyAudience {
+		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: stream}, Server: server}
+	}
 	f.service.extendSlot = func(_ token.Claims, duration time.Duration) {
 		f.changeState(func() { f.slotExpiresAt = timing.GetLater(f.slotExpiresAt, time.Now().Add(duration)) })
 	}

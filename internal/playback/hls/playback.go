@@ -71,13 +71,14 @@ type Options struct {
 
 // Service serves HLS on one server.
 type Service struct {
-	options     Options
-	openSession func(*http.Request, delivery.SessionRequest) (Session, error)
-	blockReload func(context.Context, http.ResponseWriter, token.Claims, uint64, time.Time, delivery.ReloadHandler)
-	extendSlot  func(token.Claims, time.Duration)
-	catalog     *catalog
-	requests    *prometheus.CounterVec
-	redirects   redirectLog
+	options          Options
+	openSession      func(*http.Request, delivery.SessionRequest) (Session, error)
+	blockReload      func(context.Context, http.ResponseWriter, token.Claims, uint64, time.Time, delivery.ReloadHandler)
+	extendSlot       func(token.Claims, time.Duration)
+	describeAudience AudienceFunc
+	catalog          *catalog
+	requests         *prometheus.CounterVec
+	redirects        redirectLog
 }
 
 // New returns a Service. It frees the state of unwatched streams while Run is active.
@@ -87,10 +88,11 @@ func New(options Options) *Service {
 		openSession: func(request *http.Request, viewer delivery.SessionRequest) (Session, error) {
 			return options.Delivery.OpenSession(request, viewer)
 		},
-		blockReload: options.Delivery.BlockReload,
-		extendSlot:  options.Delivery.ExtendSlot,
-		catalog:     newCatalog(options.Window, options.Logger),
-		redirects:   redirectLog{streams: make(map[string]redirectRecord)},
+		blockReload:      options.Delivery.BlockReload,
+		extendSlot:       options.Delivery.ExtendSlot,
+		describeAudience: options.Delivery.DescribeAudience,
+		catalog:          newCatalog(options.Window, options.Logger),
+		redirects:        redirectLog{streams: make(map[string]redirectRecord)},
 		requests: promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_requests_total", Help: "HLS playback requests, by resource and outcome: served, redirected, refused or rejected.",
 		}, []string{"resource", "outcome"}),
@@ -103,7 +105,7 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleEntry)
 	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleSessionFile)
 	mux.HandleFunc(api.RouteHLSLeave, access.ClassSlotOwner, s.handleLeave)
-	RegisterSteering(mux, s.options.Roster, s.options.Signer)
+	RegisterSteering(mux, s.options.Roster, s.options.Signer, s.describeAudience)
 }
 
 // Run returns after ctx ends.

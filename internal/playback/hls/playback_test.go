@@ -310,6 +310,7 @@ func TestSteeringNamesAvailableBackups(t *testing.T) {
 					hosts = append(hosts, elements[2])
 				}
 			}
+			slices.Sort(hosts[:max(len(hosts)-1, 0)]) // The backups in the viewer's region have no order.
 			return manifest, hosts
 		}
 		firstURL := f.buildPath(7, steeringFile)

@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/placement"
 )
 
 const (
@@ -44,9 +45,12 @@ type pathwayClone struct {
 	} `json:"URI-REPLACEMENT"`
 }
 
+// AudienceFunc describes the viewers of stream on server, which share their backup servers.
+type AudienceFunc func(stream string, server cluster.NodeID) placement.StandbyAudience
+
 // RegisterSteering adds the steering manifest to mux. Directory nodes serve it too: a player
 // reloads it there, so that it keeps learning of backup servers after its own server is gone.
-func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *token.Signer) {
+func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *token.Signer, describeAudience AudienceFunc) {
 	mux.HandleFunc(strings.Replace(api.RouteHLSSession, "{file}", steeringFile, 1), access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
 		api.SetPlaybackHeaders(writer.Header())
 		path, claims, err := parseSessionPath(request, signer)
@@ -58,7 +62,7 @@ func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *toke
 		if currentPathway == "" || len(currentPathway) > maxPathwayIDLength {
 			currentPathway = initialPathway
 		}
-		manifest := buildSteeringManifest(time.Now(), roster.GetRoster(), signer, path, claims, currentPathway)
+		manifest := buildSteeringManifest(time.Now(), roster.GetRoster(), signer, path, claims, describeAudience(path.stream, claims.Server), currentPathway)
 		document, _ := json.Marshal(manifest) // The type has no value that fails.
 		writeDocument(writer, "application/json", document)
 	})
@@ -66,7 +70,9 @@ func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *toke
 
 // buildSteeringManifest ranks currentPathway first, so a player changes servers only on a failure.
 // A backup has no slot for the viewer; it admits, redirects or refuses the viewer on arrival.
-func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.Signer, path sessionPath, claims token.Claims, currentPathway string) steeringManifest {
+func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.Signer, path sessionPath, claims token.Claims,
+	audience placement.StandbyAudience, currentPathway string,
+) steeringManifest {
 	period := now.Truncate(pathwayPeriod)
 	if claims.ExpiresAt.After(now) { // An expired token does not regain its priority.
 		claims.ExpiresAt = period.Add(2 * pathwayPeriod)
@@ -78,7 +84,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatStartQuery()
 	}
 
-	for _, backup := range delivery.SelectStandbys(roster, path.region, claims, localBackupCount, 1) {
+	for _, backup := range audience.SelectStandbys(roster, path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1) {
 		backupClaims := claims
 		backupClaims.Server = backup.ID
 		path.token = signer.SignToken(backupClaims)

@@ -16,6 +16,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/admissionhold"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 	"bitlark.example/bitlark/internal/placement/directory/wire"
@@ -67,6 +68,7 @@ type Agent struct {
 	routed        chan struct{}             // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
 	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
 	heardAt       atomic.Pointer[time.Time] // The newest heartbeat.
+	standbyShares atomic.Pointer[placement.StandbyShares]
 	holds         *admissionhold.Table
 	fallbackCount prometheus.Counter
 }
@@ -168,6 +170,10 @@ func (a *Agent) IsIsolated() bool {
 	isolatedAt := a.isolatedAt.Load()
 	return isolatedAt != nil && time.Since(*isolatedAt) < heartbeatTimeout
 }
+
+// GetStandbyShares returns where the viewers of the server's region should resume if it fails, or nil. It
+// returns the same pointer until that has changed by much.
+func (a *Agent) GetStandbyShares() *placement.StandbyShares { return a.standbyShares.Load() }
 
 // HasWaitingViewers reports whether a displaced viewer of region has recently found no capacity.
 func (a *Agent) HasWaitingViewers(region string) bool { return a.holds.IsHeld(time.Now(), region) }

@@ -184,6 +184,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 		if r.heardAt.Store(new(time.Now())); command.Isolated {
 			r.isolatedAt.Store(new(time.Now()))
 		}
+		r.standbyShares.Store(r.standbyShares.Load().SelectNewer(wire.DecodeShares(command.StandbyShares)))
 		r.holds.MergeHolds(time.Now(), command.AdmissionHolds.GetRemainingNanoseconds())
 		notify.SendSignal(heartbeats)
 	}

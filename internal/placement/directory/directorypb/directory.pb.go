@@ -407,8 +407,10 @@ type Command struct {
 	Isolated bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// On a heartbeat: all admission holds that the node knows.
 	AdmissionHolds *AdmissionHolds `protobuf:"bytes,6,opt,name=admission_holds,json=admissionHolds,proto3" json:"admission_holds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a heartbeat: the result of Policy.GetStandbyShares, by region.
+	StandbyShares map[string]float64 `protobuf:"bytes,20,rep,name=standby_shares,json=standbyShares,proto3" json:"standby_shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -479,6 +481,13 @@ func (x *Command) GetIsolated() bool {
 func (x *Command) GetAdmissionHolds() *AdmissionHolds {
 	if x != nil {
 		return x.AdmissionHolds
+	}
+	return nil
+}
+
+func (x *Command) GetStandbyShares() map[string]float64 {
+	if x != nil {
+		return x.StandbyShares
 	}
 	return nil
 }
@@ -1202,7 +1211,7 @@ type RegionSummary_Server struct {
 
 func (x *RegionSummary_Server) Reset() {
 	*x = RegionSummary_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1223,7 @@ func (x *RegionSummary_Server) String() string {
 func (*RegionSummary_Server) ProtoMessage() {}
 
 func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1270,7 @@ type EntryResponse_Server struct {
 
 func (x *EntryResponse_Server) Reset() {
 	*x = EntryResponse_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1282,7 @@ func (x *EntryResponse_Server) String() string {
 func (*EntryResponse_Server) ProtoMessage() {}
 
 func (x *EntryResponse_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,14 +1353,18 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\x89\x02\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\"\xa1\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
 	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
-	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\"l\n" +
+	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
+	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x1a@\n" +
+	"\x12StandbySharesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12+\n" +
@@ -1439,7 +1452,7 @@ func file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP()
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_placement_directory_directorypb_directory_proto_goTypes = []any{
 	(*ServerReport)(nil),         // 0: bitlark.directory.ServerReport
 	(*ServerLoad)(nil),           // 1: bitlark.directory.ServerLoad
@@ -1457,47 +1470,49 @@ var file_internal_placement_directory_directorypb_directory_proto_goTypes = []an
 	(*ListResponse)(nil),         // 13: bitlark.directory.ListResponse
 	(*EntryRequest)(nil),         // 14: bitlark.directory.EntryRequest
 	(*EntryResponse)(nil),        // 15: bitlark.directory.EntryResponse
-	nil,                          // 16: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	nil,                          // 17: bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
-	(*RegionSummary_Server)(nil), // 18: bitlark.directory.RegionSummary.Server
-	nil,                          // 19: bitlark.directory.ListResponse.ReplicasEntry
-	(*EntryResponse_Server)(nil), // 20: bitlark.directory.EntryResponse.Server
+	nil,                          // 16: bitlark.directory.Command.StandbySharesEntry
+	nil,                          // 17: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	nil,                          // 18: bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	(*RegionSummary_Server)(nil), // 19: bitlark.directory.RegionSummary.Server
+	nil,                          // 20: bitlark.directory.ListResponse.ReplicasEntry
+	(*EntryResponse_Server)(nil), // 21: bitlark.directory.EntryResponse.Server
 }
 var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: bitlark.directory.ServerReport.load:type_name -> bitlark.directory.ServerLoad
 	2,  // 1: bitlark.directory.ServerReport.replicas:type_name -> bitlark.directory.ReplicaReport
 	3,  // 2: bitlark.directory.Command.location:type_name -> bitlark.directory.StreamLocation
 	10, // 3: bitlark.directory.Command.admission_holds:type_name -> bitlark.directory.AdmissionHolds
-	3,  // 4: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
-	7,  // 5: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
-	8,  // 6: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
-	4,  // 7: bitlark.directory.RouteResponse.commands:type_name -> bitlark.directory.Command
-	16, // 8: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	17, // 9: bitlark.directory.AdmissionHolds.relayed_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
-	18, // 10: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	19, // 11: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	13, // 12: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
-	20, // 13: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
-	2,  // 14: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 15: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 16: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 17: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 18: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	9,  // 19: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
-	12, // 20: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	14, // 21: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
-	4,  // 22: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 23: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 24: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	11, // 25: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	10, // 26: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
-	13, // 27: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	15, // 28: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 4: bitlark.directory.Command.standby_shares:type_name -> bitlark.directory.Command.StandbySharesEntry
+	3,  // 5: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
+	7,  // 6: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
+	8,  // 7: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
+	4,  // 8: bitlark.directory.RouteResponse.commands:type_name -> bitlark.directory.Command
+	17, // 9: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	18, // 10: bitlark.directory.AdmissionHolds.relayed_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	19, // 11: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	20, // 12: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	13, // 13: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
+	21, // 14: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
+	2,  // 15: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 16: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 17: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 18: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 19: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 20: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	12, // 21: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	14, // 22: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
+	4,  // 23: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 24: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 25: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 26: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 27: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
+	13, // 28: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	15, // 29: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_directory_directorypb_directory_proto_init() }
@@ -1511,7 +1526,7 @@ func file_internal_placement_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_directory_directorypb_directory_proto_rawDesc), len(file_internal_placement_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

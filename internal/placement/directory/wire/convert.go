@@ -165,3 +165,19 @@ func EncodeCommand(command placement.Command, location cluster.StreamLocation) *
 		HoldNanoseconds: int64(command.HoldDuration),
 	}
 }
+
+// EncodeShares is the inverse of DecodeShares.
+func EncodeShares(shares *placement.StandbyShares) map[string]float64 {
+	if shares == nil {
+		return nil
+	}
+	return shares.ByRegion
+}
+
+// DecodeShares returns nil for an empty map.
+func DecodeShares(byRegion map[string]float64) *placement.StandbyShares {
+	if len(byRegion) == 0 {
+		return nil
+	}
+	return &placement.StandbyShares{ByRegion: byRegion}
+}

@@ -1,0 +1,63 @@
+package placement
+
+import "math"
+
+const (
+	// minShareChange is the share of a region's viewers that must get another standby region before a
+	// server replaces its StandbyShares.
+	minShareChange = 0.05
+)
+
+// StandbyShares divides the viewers of one region among the regions that take them if it fails. It is immutable.
+type StandbyShares struct {
+	// ByRegion has positive values that sum to 1.
+	ByRegion map[string]float64
+}
+
+// SelectNewer returns next, unless that is nil or nearly equal to s, which may be nil. Each
+// replacement makes a server send all of its viewers their standbys again.
+func (s *StandbyShares) SelectNewer(next *StandbyShares) *StandbyShares {
+	if next == nil {
+		return s
+	}
+	if s != nil {
+		movedShare := 0.0
+		for region, share := range next.ByRegion {
+			movedShare += math.Max(share-s.ByRegion[region], 0)
+		}
+		if movedShare < minShareChange {
+			return s
+		}
+	}
+	return next
+}
+
+func (p *regionPolicy) GetStandbyShares() *StandbyShares { return p.standbyShares.Load() }
+
+// planStandbyShares assigns this region's viewers to the nearest other regions, each up to its allowance. If all
+// allowances are too small, they are exceeded in proportion. Without an offer, the last shares stay.
+func (r *planningRound) planStandbyShares() {
+	settings := &r.policy.settings
+	viewerBps := 1.0 // A region without viewers assigns them to the nearest one.
+	for _, server := range r.topology.servers {
+		if server.isConnected() {
+			viewerBps += float64(server.load.ViewerBps)
+		}
+	}
+	shares, assignedBps := make(map[string]float64), 0.0
+	for _, region := range r.topology.regionsByDistance[r.policy.self.Region][1:] {
+		if offer := region.getOffer(r.now); offer != nil && offer.newViewerFreeBps > 0 && assignedBps < viewerBps {
+			allowanceBps := min(settings.StandbyFreeShare*float64(offer.newViewerFreeBps), settings.StandbyCapacityShare*float64(offer.capacityBps))
+			if allowanceBps > 0 {
+				shares[region.name] = min(allowanceBps, viewerBps-assignedBps)
+				assignedBps += shares[region.name]
+			}
+		}
+	}
+	for name := range shares {
+		shares[name] /= assignedBps
+	}
+	if len(shares) > 0 {
+		r.policy.standbyShares.Store(&StandbyShares{shares})
+	}
+}

@@ -1,0 +1,21 @@
+name: peak-region-returns
+description: Frankfurt is lost at peak and restarts 35 seconds later. Its viewers return to it.
+seed: 1
+duration: 180s
+fleet:
+  regions: 14
+  servers: 1200
+  server_capacity_mbps: 25000
+background:
+  streams: 60000
+  viewers: 3000000
+  zipf_exponent: 1.1
+  max_stream_viewers: 150000
+  viewer_weights: [13, 8, 9, 6, 8, 12, 7, 4, 9, 7, 6, 5, 3, 3]
+  home_region_share: 0.4
+  bitrates_mbps: {6: 1.0}
+  mean_watch_time: 600s
+  mean_broadcast_time: 7200s
+  slow_viewer_share: 0.0
+events:
+  - {at: 11s, type: kill, target: {region: 5}, restart_after: 35s}
