@@ -76,7 +76,7 @@ func readNodeMetric(t testing.TB, node devcluster.Node, name string) (sum float6
 
 // checkWindow fetches every segment that was acknowledged within the window from baseURL.
 // It retries only an unknown outcome.
-func checkWindow(t *testing.T, baseURL, stream string, acknowledgements []acknowledgement) {
+func checkWindow(t testing.TB, baseURL, stream string, acknowledgements []acknowledgement) {
 	t.Helper()
 	for _, saved := range acknowledgements {
 		testwait.WaitUntil(t, progressTimeout, func() error {

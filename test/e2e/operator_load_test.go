@@ -21,7 +21,7 @@ const checkedSegmentDuration = 500 * time.Millisecond
 
 // checkedLoad is traffic whose every exchange the promise checker records.
 type checkedLoad struct {
-	t        *testing.T
+	t        testing.TB
 	recorder *history.Recorder
 	// acknowledgements are by stream.
 	acknowledgements map[string]*eventLog[acknowledgement]
@@ -31,7 +31,7 @@ type checkedLoad struct {
 }
 
 // startCheckedLoad spreads the broadcasters and the viewers over all regions.
-func startCheckedLoad(t *testing.T, c *testcluster.Cluster, streamCount, viewerCount int) *checkedLoad {
+func startCheckedLoad(t testing.TB, c *testcluster.Cluster, streamCount, viewerCount int) *checkedLoad {
 	load := &checkedLoad{t: t, recorder: history.NewRecorder(history.Options{}), acknowledgements: make(map[string]*eventLog[acknowledgement])}
 	rotateURLs := func(index int) []string {
 		first := index % len(c.DirectoryURLs)

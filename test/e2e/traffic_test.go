@@ -40,13 +40,13 @@ func (l *eventLog[T]) listEvents() []T {
 }
 
 // waitForMore waits for count events after the present ones, and returns the last event.
-func (l *eventLog[T]) waitForMore(t *testing.T, count int) T {
+func (l *eventLog[T]) waitForMore(t testing.TB, count int) T {
 	t.Helper()
 	return l.waitForCount(t, len(l.listEvents())+count)
 }
 
 // waitForCount waits for expected events in all, and returns the last event.
-func (l *eventLog[T]) waitForCount(t *testing.T, expected int) T {
+func (l *eventLog[T]) waitForCount(t testing.TB, expected int) T {
 	t.Helper()
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		if actual := len(l.listEvents()); actual < expected {

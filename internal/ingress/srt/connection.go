@@ -28,13 +28,13 @@ var (
 // connection is an ingress.Connection.
 type connection struct {
 	request  gosrt.ConnRequest
-	listener *Listener
+	listener *socket
 	// closed ends at Close, which may precede the acceptance of request.
 	closed context.Context
 	cancel context.CancelFunc
 }
 
-func newConnection(request gosrt.ConnRequest, listener *Listener) *connection {
+func newConnection(request gosrt.ConnRequest, listener *socket) *connection {
 	c := &connection{request: request, listener: listener}
 	c.closed, c.cancel = context.WithCancel(context.Background())
 	return c

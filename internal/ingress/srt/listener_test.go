@@ -46,13 +46,16 @@ func TestRepeatedHandshakeTimestampWrapAndShutdownLoseNoFrame(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer relay.Close()
+	for _, other := range listener.sockets[1:] {
+		other.Close()
+	}
 	go relayWithQuirks(relay, listener.Addr())
 	recorder, result := ingresstest.NewRecorder(), make(chan error, 1)
 	go func() {
-		request, err := listener.socket.Accept2()
+		request, err := listener.sockets[0].Accept2()
 		if err == nil {
-			go func() { _, _ = listener.socket.Accept2() }() // It answers the repeated handshake.
-			err = newConnection(request, listener).ReceiveMedia(recorder)
+			go func() { _, _ = listener.sockets[0].Accept2() }() // It answers the repeated handshake.
+			err = newConnection(request, listener.sockets[0]).ReceiveMedia(recorder)
 		}
 		result <- err
 	}()

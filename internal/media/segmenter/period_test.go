@@ -11,7 +11,6 @@ import (
 
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // The input has 17 s of video with a keyframe every 8 s, and audio that starts or changes at changeTime.
@@ -25,7 +24,7 @@ func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
 		"late AAC": {nil, aac}, "late Opus": {nil, opus}, "sample rate": {aac, newAudioFormat(32000)}, "codec": {aac, opus},
 		"late AC-3": {nil, {Codec: &codecs.AC3{SampleRate: 48000, ChannelCount: 2}, ClockRate: 48000}},
 	} {
-		for _, changeTime := range []time.Duration{time.Second, 3 * time.Second, 7800 * time.Millisecond, 9 * time.Second} {
+		for _, changeTime := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 440 * time.Millisecond, time.Second, 3 * time.Second, 7800 * time.Millisecond, 9 * time.Second} {
 			for _, prefersMP4 := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s at %v, MP4 %t", name, changeTime, prefersMP4), func(t *testing.T) {
 					checkAudioChange(t, formats, changeTime, prefersMP4)
@@ -33,12 +32,6 @@ func TestAudioThatStartsOrChangesBetweenKeyframesLosesNoFrame(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAudioThatChangesAtTheStartOfAPeriodLosesNoFrame(t *testing.T) {
-	formats := [2]*elementary.Format{{Codec: &codecs.Opus{ChannelCount: 1}, ClockRate: 48000}, {Codec: &codecs.Opus{ChannelCount: 2}, ClockRate: 48000}}
-	checkAudioChange(t, formats, time.Second, false)
-	knownissue.ExpectFailure(t, func(t testing.TB) { checkAudioChange(t, formats, 300*time.Millisecond, false) })
 }
 
 func checkAudioChange(t testing.TB, formats [2]*elementary.Format, changeTime time.Duration, prefersMP4 bool) {

@@ -22,8 +22,10 @@ const (
 // probe collects the first frames of a period, until its tracks are known. Encoders' metadata cannot be trusted for that.
 type probe struct {
 	frames  []elementary.Frame
-	formats [kindCount]*elementary.Format // Of the first video frame and the latest audio frame.
-	size    int
+	formats [kindCount]*elementary.Format // Of the first video frame, and of the latest audio frame unless hasOverlappingAudio.
+	// hasOverlappingAudio is true once audio plays during the video. Its format is then that of the period, and not of the previous one.
+	hasOverlappingAudio bool
+	size                int
 	// expectsVideo is true while audio must wait for a keyframe, and waitStart is the first audio since the latest video.
 	expectsVideo bool
 	waitStart    *time.Duration
@@ -45,8 +47,12 @@ func (p *probe) addFrame(frame elementary.Frame) {
 			return isReplaced || (p.expectsVideo && (frame.DTS-audio.DTS).Abs() > maxAudioLead)
 		})
 	}
-	if p.frames, p.size = append(p.frames, cloneFrame(frame)), p.size+estimateSize(frame); p.formats[kind] == nil || kind == kindAudio {
+	if p.frames, p.size = append(p.frames, cloneFrame(frame)), p.size+estimateSize(frame); p.formats[kind] == nil || (kind == kindAudio && !p.hasOverlappingAudio) {
 		p.formats[kind] = frame.Format
+	}
+	if kind == kindAudio && p.formats[kindVideo] != nil {
+		delay := frame.DTS - p.getMainFrame().DTS
+		p.hasOverlappingAudio = p.hasOverlappingAudio || (delay >= 0 && delay < interleaveDuration)
 	}
 }
 
