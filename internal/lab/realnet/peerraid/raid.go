@@ -45,6 +45,7 @@ type Options struct {
 
 	Servers           int           `help:"Servers, or nginx caches." default:"8"`
 	ServerMbps        int64         `help:"Payload rate of each server's link." default:"400"`
+	ClientMbps        float64       `help:"Payload rate of each viewer's link." default:"100"`
 	SegmentBytes      int           `help:"Size of a 2 s segment." default:"1500000"`
 	Streams           int           `help:"Background streams." default:"12"`
 	Viewers           int           `help:"Background viewers, spread over the streams by a Zipf law." default:"240"`
@@ -75,7 +76,9 @@ type Result struct {
 	Lags report.Histogram
 	// Transfers is the time from the headers of those segments to their last byte, plus the round trip of a request.
 	Transfers report.Histogram
-	Forwarder realnet.ForwarderStatistics
+	// SkippedCount counts the segments that viewers missed between two that they received.
+	SkippedCount int
+	Forwarder    realnet.ForwarderStatistics
 }
 
 // Stack is a delivery system under test.
@@ -115,7 +118,7 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 		return nil, err
 	}
 	network, err := realnet.NewNetwork(realnet.Options{
-		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: linksim.ReferenceRateBps,
+		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: int64(options.ClientMbps * 1e6),
 		CongestionControl: options.CongestionControl, BurstPackets: realnet.MaxBurstPackets,
 		InitialWindow: options.InitialWindow, LossShare: options.LossPercent / 100,
 	})
@@ -231,6 +234,9 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
 			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
 			r.result.Transfers.RecordDuration(now.Sub(*timed.respondedAt.Load())+linksim.ClientRoundTrip, 1)
+		}
+		if lastIndex >= 0 {
+			r.result.SkippedCount += int(spec.Index) - lastIndex - 1
 		}
 		lastIndex = int(spec.Index)
 		return nil

@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 // The only time that the test checks is a lower bound, which a busy machine cannot break.
 func TestEachStackServesEveryRaidViewer(t *testing.T) {
 	options := Options{
-		Servers: 2, ServerMbps: 100, SegmentBytes: 20_000, Streams: 2, Viewers: 4,
+		Servers: 2, ServerMbps: 100, ClientMbps: 100, SegmentBytes: 20_000, Streams: 2, Viewers: 4,
 		Raids: 1, RaidViewers: 6, RaidDuration: time.Second, Access: workload.NewDefaultAccess(),
 	}
 	for name, test := range map[string]struct {
