@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -17,4 +18,9 @@ func (a EtcdAccess) CheckSettings() error { return checkEtcdSettings(a.EtcdEndpo
 
 func checkEtcdSettings(endpoints []string, files MutualTLSFiles) error {
 	return errors.Join(checkRequired("etcd-endpoints", strings.Join(endpoints, "")), files.checkFiles("etcd-"), checkBaseURLs("etcd-endpoints", endpoints))
+}
+
+// IsEtcdExternal reports whether endpoints are not those of metadata nodes, which accept only TLS with the cluster's own identity.
+func IsEtcdExternal(endpoints []string, files MutualTLSFiles) bool {
+	return files.CAFile != "" || slices.ContainsFunc(endpoints, func(endpoint string) bool { return strings.HasPrefix(endpoint, "http://") })
 }

@@ -29,6 +29,8 @@ type Options struct {
 	Self cluster.Member
 	// Endpoints are the client URLs of the etcd members, nearest first.
 	Endpoints []string
+	// IsExternal is true unless the members are those of package etcdserver.
+	IsExternal bool
 	// TLS applies to https endpoints.
 	TLS    *tls.Config
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
@@ -71,7 +73,7 @@ type subject struct {
 func NewClient(options Options) (*Client, error) {
 	etcd, err := store.NewConn(store.Options{
 		NodeID: options.Self.ID, BootID: options.Self.BootID, Endpoints: options.Endpoints, TLS: options.TLS, Dial: options.Dial,
-		Logger: options.Logger, Position: options.Position,
+		Logger: options.Logger, Position: options.Position, IsExternal: options.IsExternal,
 	})
 	if err != nil {
 		return nil, err

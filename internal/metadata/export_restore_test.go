@@ -2,7 +2,10 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/recovery"
@@ -20,9 +23,11 @@ func (m *Maintenance) RestoreBackup(ctx context.Context, now time.Time, backup B
 // FinishRestore is the part of RestoreBackup that follows the request.
 func (m *Maintenance) FinishRestore(ctx context.Context) (recovery.RestoreResult, error) {
 	status, err := m.ReadRecoveryStatus(ctx)
+	generation, readErr := m.client.etcd.CommitOperations(ctx, clientv3.OpGet(store.GenerationKey))
+	err = errors.Join(err, readErr)
 	for _, id := range status.MissingServers {
 		if err == nil {
-			_, err = m.client.etcd.CommitOperations(ctx, status.BuildReportWrite(id))
+			err = m.client.etcd.CommitInGeneration(ctx, store.GetValue(generation.Responses[0]), []clientv3.Op{status.BuildReportWrite(id)})
 		}
 	}
 	if err != nil {

@@ -112,6 +112,9 @@ func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (curr
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
 	if record.IsUnsealed {
+		if err := c.etcd.DetectColdStart(ctx); err != nil {
+			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
+		}
 		conditions = append(conditions, store.CompareColdStartFloor(record.ColdStartFloor))
 	}
 	conflictReads := buildStreamReads(record.Stream)

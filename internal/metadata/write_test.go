@@ -58,6 +58,7 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			h.checkReplay("a garbage collection")
 			_ = store.RaiseColdStartFloor(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
 			h.checkReplay("a cold start")
+			writeUptime(t, h)
 			stop()
 			writeRestores(t, h, client.GetPosition())
 			checkAllKeysWereWritten(t, h)

@@ -24,7 +24,7 @@ func OpenMaintenance(settings config.EtcdAccess) (*metadata.Maintenance, error) 
 	if err != nil {
 		return nil, err
 	}
-	options := metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP}
+	options := metadata.Options{Endpoints: settings.EtcdEndpoints, TLS: etcdTLS, Dial: dialTCP, IsExternal: config.IsEtcdExternal(settings.EtcdEndpoints, settings.EtcdTLS)}
 	if settings.EtcdTLS.CAFile == "" { // etcdTLS is then the cluster's own identity, which peers use by default.
 		options.IsRunning = newBootProbe(peer.Options{Self: "maintenance", Secrets: keys.secrets, TLS: etcdTLS, Dial: dialTCP, Logger: slog.Default()})
 	}

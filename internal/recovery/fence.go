@@ -119,6 +119,9 @@ func (m *Participant) guardHistory(ctx context.Context) error {
 // checkHistory advances the position, or else makes sure that etcd is fenced.
 func (m *Participant) checkHistory(ctx context.Context) error {
 	_, loss := m.etcd.CommitAtPosition(ctx, store.ReadAccess)
+	if loss == nil {
+		_ = m.etcd.DetectColdStart(ctx) // A full etcd must not keep the node from joining. A swap that needs the floor repeats the call.
+	}
 	if !errors.Is(loss, store.ErrHistoryLost) {
 		return loss
 	}

@@ -37,8 +37,12 @@ func (m *Operator) InitializeCluster(ctx context.Context, fencingDelay time.Dura
 	if !timing.SleepFor(ctx, fencingDelay) {
 		return ctx.Err()
 	}
+	writes, err := m.etcd.BuildUptimeWrites(ctx)
+	if err != nil {
+		return err
+	}
 	isStored, err := m.etcd.ReplaceGeneration(ctx, []clientv3.Cmp{store.CompareRevision(store.KeyRoot, 0).WithPrefix()},
-		store.EncodeValue(store.Generation{ID: rand.Text()}), clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))
+		store.EncodeValue(store.Generation{ID: rand.Text()}), append(writes, clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))...)
 	if isStored || err != nil {
 		return err
 	}

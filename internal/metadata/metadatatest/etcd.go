@@ -25,6 +25,8 @@ import (
 type Etcd struct {
 	Secrets   credentials.Secrets
 	Endpoints []string
+	// IsExternal is that of the clients' options.
+	IsExternal bool
 	// StopMember has one function for each endpoint.
 	StopMember []func()
 	// Members and Settings have the latest process of each endpoint, and its settings.
@@ -103,7 +105,7 @@ func (e *Etcd) NewOptions(t testing.TB, self cluster.Member) metadata.Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return metadata.Options{Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler), Dial: dialTCP}
+	return metadata.Options{Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler), Dial: dialTCP, IsExternal: e.IsExternal}
 }
 
 // StartClient registers self and runs its client until the test ends.

@@ -24,7 +24,7 @@ func RaiseColdStartFloor(ctx context.Context, member clientv3.KV, now time.Time)
 	if err != nil {
 		return err
 	}
-	written, err := member.Txn(ctx).If(CompareColdStartFloor(floor)).Then(clientv3.OpPut(ColdStartKey, EncodeValue(max(floor+1, uint64(max(now.UnixMicro(), 0)))))).Commit()
+	written, err := member.Txn(ctx).If(CompareColdStartFloor(floor)).Then(buildColdStartWrite(floor, now)).Commit()
 	if err != nil {
 		return fmt.Errorf("raise the cold-start floor: %w", err)
 	}
@@ -32,6 +32,10 @@ func RaiseColdStartFloor(ctx context.Context, member clientv3.KV, now time.Time)
 		return RaiseColdStartFloor(ctx, member, now)
 	}
 	return nil
+}
+
+func buildColdStartWrite(floor uint64, now time.Time) clientv3.Op {
+	return clientv3.OpPut(ColdStartKey, EncodeValue(max(floor+1, uint64(max(now.UnixMicro(), 0)))))
 }
 
 // CompareColdStartFloor holds while ColdStartKey has floor, which is 0 for an absent key.

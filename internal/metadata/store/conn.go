@@ -25,6 +25,8 @@ type Options struct {
 	BootID cluster.BootID
 	// Endpoints are the client URLs of the etcd members, nearest first.
 	Endpoints []string
+	// IsExternal is true unless the members are those of package etcdserver.
+	IsExternal bool
 	// TLS applies to https endpoints.
 	TLS    *tls.Config
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
@@ -45,6 +47,7 @@ type Conn struct {
 	logger     *slog.Logger
 	nodeID     cluster.NodeID
 	bootID     cluster.BootID
+	isExternal bool
 	alarm      alarmState
 	fenceError atomic.Pointer[error]
 }
@@ -57,7 +60,7 @@ func NewConn(options Options) (*Conn, error) {
 	}
 	conn := &Conn{
 		endpointSet: endpoints, sharedHistory: sharedHistory{current: History{Position: options.Position}},
-		CheckNeeded: make(chan struct{}, 1), logger: options.Logger, nodeID: options.NodeID, bootID: options.BootID,
+		CheckNeeded: make(chan struct{}, 1), logger: options.Logger, nodeID: options.NodeID, bootID: options.BootID, isExternal: options.IsExternal,
 	}
 	conn.Reads, conn.Writes = newBatcher(conn, ReadAccess), newBatcher(conn, WriteAccess)
 	conn.SetFenceError(ErrHistoryLost)

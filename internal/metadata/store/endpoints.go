@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -38,6 +39,7 @@ type endpointSet struct {
 	hedgeDelay timing.HedgeDelay
 	// hedgeLimiter keeps a slow etcd from receiving a multiple of its load.
 	hedgeLimiter *rate.Limiter
+	uptime       uptimeMonitor
 }
 
 func newEndpointSet(options Options) (*endpointSet, error) {
@@ -45,13 +47,14 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 		return nil, errors.New("no etcd endpoint is configured")
 	}
 	set := &endpointSet{connections: make(map[*clientv3.Client]*connection), hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgeBurst)}
+	set.uptime.checkLock = semaphore.NewWeighted(1)
 	dialOptions := []grpc.DialOption{grpc.WithPerRPCCredentials(endpointCountCredentials(len(options.Endpoints)))}
 	if options.TLS != nil && options.TLS.ServerName != "" {
 		// gRPC verifies the certificate against the authority, not against TLS.ServerName.
 		dialOptions = append(dialOptions, grpc.WithAuthority(options.TLS.ServerName))
 	}
 	for _, endpoint := range options.Endpoints {
-		tracked := new(connection)
+		tracked := &connection{uptime: &set.uptime}
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints:            []string{endpoint},
 			TLS:                  options.TLS,

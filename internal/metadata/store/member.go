@@ -18,6 +18,8 @@ import (
 // connection tracks the connection to one etcd member. A member can lose data only in a restart,
 // which closes it.
 type connection struct {
+	uptime *uptimeMonitor
+
 	mu sync.Mutex
 	// answeringSince is the time of the first answer after the newest dial, or zero.
 	answeringSince time.Time
@@ -27,6 +29,9 @@ func (c *connection) listDialOptions(dial func(context.Context, string) (net.Con
 	return []grpc.DialOption{
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			c.mu.Lock()
+			if !c.answeringSince.IsZero() {
+				c.uptime.changeCount.Add(1)
+			}
 			c.answeringSince = time.Time{}
 			c.mu.Unlock()
 			return dial(ctx, address)
@@ -45,6 +50,7 @@ func (c *connection) recordAnswer() time.Time {
 	defer c.mu.Unlock()
 	if c.answeringSince.IsZero() {
 		c.answeringSince = time.Now()
+		c.uptime.changeCount.Add(1)
 	}
 	return c.answeringSince
 }

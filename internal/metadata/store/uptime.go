@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
+)
+
+// An external etcd does not raise ColdStartKey at its start, so the nodes do. They detect a start by a lease that
+// nobody renews: etcd keeps a lease's expiry only in its leader's memory, and each new leader postpones it.
+const (
+	// uptimeKey has the leaseExpiry of that lease at the last raise.
+	uptimeKey             = KeyRoot + "uptime"
+	uptimeLeaseID         = 0x6269746c61726b // "bitlark".
+	uptimeLeaseTTLSeconds = 10 * 365 * 24 * 60 * 60
+)
+
+// leaseExpiry bounds the wall clock time at which a lease expires.
+type leaseExpiry struct {
+	Earliest time.Time `json:"earliest"`
+	Latest   time.Time `json:"latest"`
+}
+
+// uptimeMonitor tracks whether an external etcd may have restarted since the last DetectColdStart.
+type uptimeMonitor struct {
+	// changeCount counts the connections that have first answered or have ended. A restart causes both.
+	changeCount  atomic.Int64
+	checkedCount atomic.Int64
+	checkLock    *semaphore.Weighted
+}
+
+// DetectColdStart raises ColdStartKey if an external etcd has had a new leader since the last raise. It makes no request
+// unless a connection has changed since its last success.
+func (c *Conn) DetectColdStart(ctx context.Context) error {
+	monitor := &c.uptime
+	if !c.isExternal || monitor.checkedCount.Load() == monitor.changeCount.Load() {
+		return nil
+	}
+	if err := monitor.checkLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer monitor.checkLock.Release(1)
+	for changeCount := monitor.changeCount.Load(); monitor.checkedCount.Load() != changeCount; changeCount = monitor.changeCount.Load() {
+		if err := c.compareUptime(ctx); err != nil {
+			return fmt.Errorf("check whether etcd has restarted: %w", err)
+		}
+		monitor.checkedCount.Store(changeCount)
+	}
+	return nil
+}
+
+func (c *Conn) compareUptime(ctx context.Context) error {
+	keys, err := ReadKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (TransactionResult, error) {
+		return c.CommitAtPosition(ctx, ReadAccess, reads...)
+	}, uptimeKey, ColdStartKey)
+	if err != nil {
+		return err
+	}
+	stored, storedErr := DecodeRead[leaseExpiry](keys[uptimeKey])
+	floor, floorErr := DecodeRead[uint64](keys[ColdStartKey])
+	current, err := c.measureUptimeLease(ctx)
+	// An expiry that has moved back shows a wrong clock, whose stored value would hide a later start.
+	if err = errors.Join(storedErr, floorErr, err); err != nil || (current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest)) {
+		return err
+	}
+	// If the condition fails, another node has raised the floor since the read.
+	_, err = c.CommitAtPosition(ctx, WriteAccess, clientv3.OpTxn(keys.CompareUnchanged(),
+		[]clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current)), buildColdStartWrite(floor, time.Now())}, nil))
+	return err
+}
+
+// BuildUptimeWrites returns the writes with which a new cluster on an external etcd starts without a cold-start floor.
+func (c *Conn) BuildUptimeWrites(ctx context.Context) ([]clientv3.Op, error) {
+	if !c.isExternal {
+		return nil, nil
+	}
+	current, err := c.measureUptimeLease(ctx)
+	return []clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current))}, err
+}
+
+// measureUptimeLease grants the lease if etcd lacks it.
+func (c *Conn) measureUptimeLease(ctx context.Context) (leaseExpiry, error) {
+	return CallEtcd(ctx, c, func(ctx context.Context, client *clientv3.Client) (leaseExpiry, error) {
+		for {
+			sentAt := time.Now()
+			lease, err := client.TimeToLive(ctx, uptimeLeaseID)
+			if err != nil {
+				return leaseExpiry{}, err
+			}
+			if remaining := time.Duration(lease.TTL) * time.Second; remaining > 0 { // etcd rounds down.
+				return leaseExpiry{sentAt.Add(remaining).UTC(), time.Now().Add(remaining + time.Second).UTC()}, nil
+			}
+			_, err = clientv3.RetryLeaseClient(client).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: uptimeLeaseID, TTL: uptimeLeaseTTLSeconds})
+			if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
+				return leaseExpiry{}, err
+			}
+		}
+	})
+}
