@@ -25,6 +25,9 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	table.budget.UpdateRestartReserve(now, isRecovering)
 	table.budget.ObserveRepair(now, repair)
 	table.budget.ObserveCPUBacklog(cpuBacklog)
+	if s.options.SampleCPU != nil {
+		table.budget.ObserveCPUUse(now, s.options.SampleCPU())
+	}
 	table.budget.ObserveCongestion(s.options.IsCongested())
 	s.evictViewers(now)
 	maps.DeleteFunc(table.forwards, func(_ uint64, entry forward) bool { return now.After(entry.expiresAt) })

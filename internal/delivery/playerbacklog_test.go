@@ -53,6 +53,7 @@ func measurePlayerRecovery(t *testing.T, playerCount int, stallDuration, repairD
 		}
 		players.Go(func() {
 			time.Sleep(time.Until(stallEndsAt))
+			server.repairBps.Store(7 * testBitrateBps) // What 88 new viewers leave of their 95%.
 			ctx, cancel := context.WithTimeout(t.Context(), repairDuration)
 			defer cancel()
 			for ctx.Err() == nil {
@@ -79,7 +80,7 @@ func TestPlayersOfAFullServerCatchUpInTimeAfterAStall(t *testing.T) {
 	}{
 		"spare capacity":          {70, 6 * time.Second, 48 * time.Second, false},
 		"short stall":             {88, 6 * time.Second, 0, false},
-		"short stall with repair": {88, 6 * time.Second, 48 * time.Second, true},
+		"short stall with repair": {88, 6 * time.Second, 48 * time.Second, false},
 		"long stall":              {88, 8 * time.Second, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -61,6 +61,8 @@ type Options struct {
 	IsSaturated func() bool
 	// IsCongested is also true while only handshakes wait for CPU time.
 	IsCongested func() bool
+	// SampleCPU may be nil.
+	SampleCPU func() admission.CPUSample
 	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
 	IsRecovering func() bool
 	// MayContinueResponse is access.Guard.MayContinueResponse. Only requests for parts need it.

@@ -138,6 +138,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
+		SampleCPU:            sampleCPU,
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
 		MayContinueResponse:  guard.MayContinueResponse,
 		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,

@@ -25,6 +25,7 @@ type Budget struct {
 	displaced     displacedDemand
 	restart       restartReserve
 	cpu           cpuLimit
+	reserve       cpuReserve
 	moves         moveLimit
 	backgroundBps int64
 	absentBps     int64

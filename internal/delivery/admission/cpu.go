@@ -46,8 +46,13 @@ func (b *Budget) ObserveCPUBacklog(backlog time.Duration) {
 }
 
 func (b *Budget) lacksCPU(kind placement.ViewerKind) bool {
-	return b.cpu.isSaturated && b.load.ViewerCount >= minSaturatedViewerCount &&
-		(kind != placement.ViewerDisplaced || b.cpu.limitsDisplaced && b.load.ViewerCount >= b.cpu.maxViewerCount)
+	switch {
+	case b.load.ViewerCount < minSaturatedViewerCount:
+		return false
+	case kind == placement.ViewerDisplaced:
+		return b.cpu.limitsDisplaced && b.load.ViewerCount >= b.cpu.maxViewerCount
+	}
+	return b.cpu.isSaturated || b.reserve.isReached
 }
 
 // ScheduleRetry returns the hint for the refusal of a displaced viewer. A refusal can cost as much CPU

@@ -4,8 +4,10 @@ import "time"
 
 // journal/recovery-order.md explains these values.
 const (
-	// repairPaceFactor ends a repair in 30 s, where the reserved rate needs 48.
-	repairPaceFactor = 1.6
+	// requiredRepairFactor keeps the pace above the rate at which admission calls a repair late.
+	requiredRepairFactor = 1.1
+	// spareRepairFactor ends a repair in 30 s, where the reserved rate needs 48.
+	spareRepairFactor = 1.6
 	// spareRepairBps is a rate that takes little of any server's CPU time and disk, so that a small repair ends at once.
 	spareRepairBps = 200e6
 	// catchUpCheckInterval is how often a deferred catch-up checks whether the resumes have ended.
@@ -19,15 +21,31 @@ func (s *Scheduler) RecordResume() {
 	}
 }
 
-// applyRecoveryOrder limits repair and catch-up. An idle link does not show that the CPU and the disks of both ends
-// are idle, so a repair never takes all of it. It requires s.mu.
+// repairPace is the rate of the repairs that a server feeds.
+type repairPace struct {
+	isKnown bool
+	// reservedBps ends them in 48 s, and requiredBps keeps their deadlines.
+	reservedBps, requiredBps int64
+}
+
+// computeLimit returns the rate of repair. An idle link does not show that the CPU and the disks of both ends are idle,
+// so a repair never takes all of it.
+func (p repairPace) computeLimit(hasWaitingViewers bool) (limitBps int64) {
+	limitBps = max(p.reservedBps, int64(requiredRepairFactor*float64(p.requiredBps)))
+	if hasWaitingViewers {
+		return limitBps
+	}
+	return max(int64(spareRepairFactor*float64(limitBps)), spareRepairBps)
+}
+
+// applyRecoveryOrder lets admitted viewers and resumes precede catch-up, and any repair beyond its pace. It requires s.mu.
 func (s *Scheduler) applyRecoveryOrder(now time.Duration) {
-	limitBps := max(s.repairPaceBps, spareRepairBps)
-	if s.cpuQueue != nil && s.cpuQueue.IsRecovering() {
-		limitBps = s.repairPaceBps
+	isRecovering := s.cpuQueue != nil && s.cpuQueue.IsRecovering()
+	if isRecovering {
 		s.queue.DeferCatchUp(now + catchUpCheckInterval)
 	}
-	if s.repairPaceBps > 0 {
-		s.queue.LimitRepair(now, limitBps)
+	if s.repairPace.isKnown {
+		limitBps := s.repairPace.computeLimit(isRecovering || s.queue.CountItems(ClassLive) > 0)
+		s.queue.LimitRepair(now, max(limitBps, int64(minBackgroundShare*float64(s.queue.capacityBps)), 1))
 	}
 }

@@ -62,7 +62,7 @@ type Scheduler struct {
 	windowRate           decayingRate
 	chargedRate          decayingRate
 	repairBytes          int64 // Granted since New.
-	repairPaceBps        int64 // 0 before the first SetReservedRates.
+	repairPace           repairPace
 	loan                 loan
 	timer                *time.Timer
 	timerDue             time.Duration
@@ -102,7 +102,7 @@ func (s *Scheduler) SetReservedRates(liveBps, repairBps int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.SetReservedRates(liveBps, repairBps)
-	s.repairPaceBps = max(int64(repairPaceFactor*float64(repairBps)), int64(minBackgroundShare*float64(s.queue.capacityBps)), 1)
+	s.repairPace.isKnown, s.repairPace.reservedBps = true, repairBps
 }
 
 // SetRequiredRates is Queue.SetRequiredRates. Of the declared copyBps it counts only the recent rate of ChargeBytes.
@@ -110,6 +110,7 @@ func (s *Scheduler) SetRequiredRates(copyBps, repairBps int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
+	s.repairPace.requiredBps = repairBps
 	s.queue.SetRequiredRates(now, min(copyBps, int64(s.chargedRate.getBps(now))), repairBps)
 }
 

@@ -38,7 +38,7 @@ func (q *Queue) RequestProcessors() { notify.SendSignal(q.delayed) }
 // ScaleProcessors sets GOMAXPROCS to 1 while that is enough, until ctx ends. With a second processor, each
 // goroutine that becomes runnable wakes a thread, which rarely finds work (journal/background-cost.md).
 func (q *Queue) ScaleProcessors(ctx context.Context) error {
-	q.scaleProcessors(ctx, readCPUTime, setProcessors)
+	q.scaleProcessors(ctx, ReadUsedTime, setProcessors)
 	return nil
 }
 
@@ -76,7 +76,8 @@ func setProcessors(needsAll bool) {
 	}
 }
 
-func readCPUTime() time.Duration {
+// ReadUsedTime returns the CPU time of the process.
+func ReadUsedTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

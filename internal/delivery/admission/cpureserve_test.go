@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/placement"
+)
+
+// admitUntilSteady offers joinRate viewers a second to a server of two cores for a minute. Each costs 1.5 ms once, and then 0.1% of a core.
+func admitUntilSteady(joinRate int) (budget *Budget, firstRefusedCount int) {
+	const interval = 500 * time.Millisecond
+	budget = NewBudget(1e15)
+	sample, now := CPUSample{ProcessorCount: 2}, time.Unix(0, 0)
+	for range time.Minute / interval {
+		for range joinRate / 2 {
+			if !budget.AdmitViewer(placement.ViewerNew, 1) && firstRefusedCount == 0 {
+				firstRefusedCount = budget.GetLoad().ViewerCount
+			}
+			sample.UsedTime += 1500 * time.Microsecond
+		}
+		sample.UsedTime += interval * time.Duration(budget.GetLoad().ViewerCount) / 1000
+		now = now.Add(interval)
+		budget.ObserveCPUUse(now, sample)
+	}
+	return budget, firstRefusedCount
+}
+
+func TestNewViewersLeaveCPUTimeForDisplacedOnes(t *testing.T) {
+	budget, _ := admitUntilSteady(50)
+	if actual := budget.GetLoad().ViewerCount; actual < 1500 || actual > 1600 {
+		t.Errorf("%d new viewers were admitted, expected the 1500 that use three quarters of the cores, or up to 2 s of joins more", actual)
+	}
+	if budget.AdmitViewer(placement.ViewerMoving, 1) || !budget.AdmitViewer(placement.ViewerDisplaced, 1) {
+		t.Error("the reserve admits a moving viewer, or refuses a displaced one")
+	}
+}
+
+func TestHandshakesOfARaidDoNotCountAsSteadyLoad(t *testing.T) {
+	if _, actual := admitUntilSteady(500); actual < 1500 {
+		t.Errorf("the first refusal came at %d viewers, expected at least 1500", actual)
+	}
+}
