@@ -53,7 +53,6 @@ func measurePlayerRecovery(t *testing.T, playerCount int, stallDuration, repairD
 		}
 		players.Go(func() {
 			time.Sleep(time.Until(stallEndsAt))
-			server.repairBps.Store(7 * testBitrateBps) // What 88 new viewers leave of their 95%.
 			ctx, cancel := context.WithTimeout(t.Context(), repairDuration)
 			defer cancel()
 			for ctx.Err() == nil {
