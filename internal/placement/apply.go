@@ -118,6 +118,7 @@ func (p *regionPolicy) applyReplicaReport(now instant, server *serverState, repo
 		replica.staleAt.Store(int64(now))
 	}
 	replica.current = report.Current
+	p.imports.recordReport(now, replica, report.Source, report.IsLate)
 	location := stream.location.Load()
 	replica.setCountedStale(!report.Current && location != nil && location.Live)
 	stream.setDraining(now, replica, report.Draining)
@@ -149,6 +150,7 @@ func (p *regionPolicy) removeReplica(server *serverState, streamName string) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	replica.setCountedStale(false)
+	p.imports.recordReport(0, replica, "", false)
 	stream.demand.viewerCount -= replica.viewerCount
 	stream.demand.growthSum -= float32(replica.viewerCount)
 	stream.demand.surge.recordReport(-replica.viewerCount, 0)

@@ -130,7 +130,7 @@ func (l *lookup) holdReplica(server *serverState) []Command {
 	if replica != nil && !replica.draining {
 		return nil // A concurrent lookup has started it.
 	}
-	command := Command{Kind: CommandHold, Server: server.id, Stream: stream.name, HoldDuration: holdDuration}
+	command := Command{Kind: CommandHold, Server: server.id, Stream: stream.name, HoldDuration: holdDuration, Reason: l.getReplicaReason(server)}
 	if replica != nil {
 		stream.setDraining(l.now, replica, false)
 		// The drain may have ended since the last report, so the command needs sources too.

@@ -57,6 +57,7 @@ func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round.withholdCapacity()
 	round.planStandbyShares()
 	round.replaceSilentServers()
+	round.planImports()
 	p.activeMutex.Lock()
 	streams := p.activeStreams
 	p.activeStreams = make([]*streamState, 0, len(streams))

@@ -145,4 +145,6 @@ type Command struct {
 	// Sources are ordered best first. The owner and the backup are implicit fallbacks.
 	Sources      []cluster.NodeID
 	HoldDuration time.Duration
+	// Reason is that of a replica that CommandHold starts.
+	Reason ReplicaReason
 }

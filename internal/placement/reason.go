@@ -26,3 +26,21 @@ const (
 	// ReasonLoad was started because the servers of the other replicas had little free capacity.
 	ReasonLoad ReplicaReason = "load"
 )
+
+// getReplicaReason returns the reason for a new replica on server.
+func (l *lookup) getReplicaReason(server *serverState) ReplicaReason {
+	replicas, isEntry := l.stream.listServingReplicas(), server.id == l.EntryServer
+	switch {
+	case l.Kind == ViewerDisplaced:
+		return ReasonFailover
+	case len(replicas) == 0:
+		return ReasonFirstViewer
+	case isEntry && l.stream.demand.surge.isSurging(&l.policy.settings, l.topology):
+		return ReasonSurge
+	case l.isBelowTarget(len(replicas), replicas[0]):
+		return ReasonAudience
+	case isEntry:
+		return ReasonEntry
+	}
+	return ReasonLoad
+}

@@ -1,6 +1,9 @@
 package placement
 
-import "bitlark.example/bitlark/internal/cluster"
+import (
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement/backbone"
+)
 
 // ServerReport is the load of one server and the changes to its replicas.
 type ServerReport struct {
@@ -66,6 +69,8 @@ type RegionSummary struct {
 	Servers []cluster.NodeID
 	// ServerBudgets has one entry for each entry of Servers.
 	ServerBudgets []ServerBudget
+	// RelayOffers may be nil.
+	RelayOffers *backbone.OfferPage
 }
 
 // ServerBudget is the capacity that one server offers to viewers of other regions.

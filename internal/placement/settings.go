@@ -39,6 +39,9 @@ type Settings struct {
 	// MaxDepth is the number of hops from the owner or the backup beyond which the planner
 	// changes a replica's source.
 	MaxDepth int
+	// RelayCostShare is the share of the cost of its link to an origin below which a region pulls from another
+	// region that has the stream. With 0, only a link without room causes that.
+	RelayCostShare float64
 	// ShrinkDelay is how long a stream must have surplus replicas before any is drained.
 	ShrinkDelay time.Duration
 
@@ -70,6 +73,7 @@ func DefaultSettings() Settings {
 		Prefetch:               true,
 		MaxFanOut:              8,
 		MaxDepth:               4,
+		RelayCostShare:         0.6,
 		ShrinkDelay:            15 * time.Second,
 	}
 }
@@ -117,6 +121,9 @@ func (s Settings) ValidateValues() error {
 	}
 	if !(s.MoveCopyShare >= 0 && s.MoveCopyShare <= 1) {
 		return fmt.Errorf("setting MoveCopyShare is %v, expected 0 to 1", s.MoveCopyShare)
+	}
+	if !(s.RelayCostShare >= 0 && s.RelayCostShare <= 1) {
+		return fmt.Errorf("setting RelayCostShare is %v, expected 0 to 1", s.RelayCostShare)
 	}
 	if !(s.SurgeViewersPerServer >= 0) {
 		return fmt.Errorf("setting SurgeViewersPerServer is %v, expected at least 0", s.SurgeViewersPerServer)

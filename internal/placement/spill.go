@@ -57,6 +57,7 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 		return summary
 	}
 	now, servers := p.convertTime(wallTime), p.topology.Load().servers
+	summary.RelayOffers = p.imports.getOfferPage(wallTime)
 	var fullServers []cluster.NodeID
 	for _, index := range random.Perm(len(servers)) {
 		server := servers[index]
@@ -118,6 +119,7 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 	region, now := p.ensureRegion(summary.Region), p.convertTime(wallTime)
 	p.setAllowance(now, offer, region.getOffer(now))
 	region.offer.Store(offer)
+	p.imports.planner.ApplyOffers(summary.Region, summary.RelayOffers, offer.expiresAt)
 	p.offersExpireAt.Store(int64(offer.expiresAt))
 }
 

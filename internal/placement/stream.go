@@ -47,6 +47,8 @@ type replicaState struct {
 	subscriberCount int
 	viewerCount     int
 	admittedCount   uint64
+
+	imported *importState // Only the serialized methods use it.
 }
 
 const never = instant(math.MaxInt64)
@@ -59,12 +61,12 @@ func (r *replicaState) isOrigin(location *cluster.StreamLocation) bool {
 
 func (p *regionPolicy) SetStream(_ time.Time, location cluster.StreamLocation) {
 	location.BitrateBps = max(location.BitrateBps, 1)
-	p.ensureStream(location.Stream).location.Store(&location)
+	p.imports.planner.ReplaceSaves(p.ensureStream(location.Stream).location.Swap(&location), &location)
 }
 
 func (p *regionPolicy) RemoveStream(_ time.Time, name string) {
 	if stream := p.findStream(name); stream != nil {
-		stream.location.Store(nil)
+		p.imports.planner.ReplaceSaves(stream.location.Swap(nil), nil)
 		p.activateStream(stream) // PlanReplicas deletes it once its replicas are gone.
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement/backbone"
 )
 
 // regionPolicy is the product's Policy.
@@ -37,6 +38,7 @@ type regionPolicy struct {
 	// Only the serialized methods use these.
 	servers           map[cluster.NodeID]*serverState
 	regions           map[string]*regionState
+	imports           importTable
 	plannedAt         instant
 	degradedTickCount int
 	withheldBps       int64 // See withholdCapacity.
@@ -83,6 +85,7 @@ func NewPolicy(self cluster.Member, settings Settings) Policy {
 		settings: settings,
 		servers:  make(map[cluster.NodeID]*serverState),
 		regions:  make(map[string]*regionState),
+		imports:  importTable{planner: backbone.NewPlanner(self.Region, settings.RelayCostShare)},
 	}
 	policy.reportsLateAt.Store(int64(never))
 	policy.setTopology(cluster.NewRoster([]cluster.Member{self}))
@@ -132,6 +135,7 @@ func (p *regionPolicy) setTopology(roster *cluster.Roster) {
 		}
 		next.regionsByDistance[name] = regions
 	}
+	p.imports.planner.SetRoster(roster)
 	if previous := p.topology.Swap(next); previous == nil || len(next.servers) > len(previous.servers) {
 		p.addPrefetchCredits(minPrefetchCredits + 2*len(next.servers))
 	}

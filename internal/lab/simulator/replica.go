@@ -41,6 +41,9 @@ type replica struct {
 	// fallbacks are the sources to try after source.
 	fallbacks []sourceCandidate
 	isRelay   bool
+	// The segments that are saved after subscribedAt determine isLate.
+	subscribedAt time.Duration
+	isLate       bool
 }
 
 func (s *server) addReplica(at time.Duration, stream *stream) *replica {
@@ -68,7 +71,7 @@ func (r *replica) markChanged() {
 func (r *replica) buildReport() placement.ReplicaReport {
 	replicaReport := placement.ReplicaReport{
 		Stream: r.stream.location.Stream, ViewerCount: len(r.slots), AdmittedCount: r.admittedCount, Depth: r.depth,
-		SubscriberCount: len(r.subscribers), Current: r.isCurrent, Draining: r.isDraining,
+		SubscriberCount: len(r.subscribers), Current: r.isCurrent, Draining: r.isDraining, IsLate: r.isLate,
 	}
 	if r.source != nil {
 		replicaReport.Source = r.source.member.ID
@@ -122,6 +125,9 @@ func (r *replica) receiveSegment(at time.Duration, number int32) {
 		return
 	}
 	r.newestNumber, r.receivedAt = number, at
+	if r.source != nil && r.source.region != s.region {
+		r.recordTransit(at, number)
+	}
 	copyCount := len(r.subscribers)
 	if r.isOwner {
 		copyCount++ // The save at the backup.

@@ -136,7 +136,7 @@ func (s *server) runCommand(at time.Duration, command placement.Command) {
 		target.heldUntil = at
 		target.holdUntil(at + replicaRemovalDelay)
 	case command.Kind == placement.CommandSetSources && !target.isOrigin:
-		target.setSources(at, command.Sources)
+		target.proposeSources(at, command.Sources)
 	}
 }
 

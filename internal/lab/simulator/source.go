@@ -104,13 +104,14 @@ func (r *replica) subscribeToNextSource(at time.Duration, failed *server) {
 	}
 	own, next := r.server.region, r.fallbacks[0]
 	r.source, r.fallbacks = next.server, r.fallbacks[1:]
+	r.subscribedAt, r.isLate = at, false
 	r.markChanged()
-	isStarting := r.newestNumber == noSegment
+	heldNumber := r.newestNumber
 	own.scheduleCall(next.server.region, at+own.getRoundTrip(next.server.region)/2, func(at time.Duration) {
 		if next.relayedOrigin != nil {
 			next.server.startRelay(at, r.stream, next.relayedOrigin, failed)
 		}
-		next.server.acceptSubscriber(at, r, isStarting)
+		next.server.acceptSubscriber(at, r, heldNumber)
 	})
 }
 
@@ -148,12 +149,13 @@ func (r *replica) leaveSource(at time.Duration) {
 	})
 }
 
-// acceptSubscriber runs in the region of s. It sends the newest segment once the connection is up.
-func (s *server) acceptSubscriber(at time.Duration, child *replica, isStarting bool) {
+// acceptSubscriber runs in the region of s. It sends the newest segment once the connection is up, unless that is
+// heldNumber and the connection has carried one.
+func (s *server) acceptSubscriber(at time.Duration, child *replica, heldNumber int32) {
 	own, destination := s.region, child.server.region
 	roundTrip, parent := own.getRoundTrip(destination), s.replicas[child.stream.index]
 	if parent == nil {
-		s.rejectSubscriber(at, child, isStarting)
+		s.rejectSubscriber(at, child, heldNumber == noSegment)
 		return
 	}
 	parent.subscribers = append(parent.subscribers, subscriber{child, destination})
@@ -165,8 +167,9 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica, isStarting b
 			child.depth, child.originRoundTrip = depth, originRoundTrip
 		}
 	})
+	isWarm := s.connections[child.server] != nil
 	sendAt := s.computeFirstCopyStart(at, child)
-	if number := parent.newestNumber; number != noSegment {
+	if number := parent.newestNumber; number != noSegment && (number > heldNumber || !isWarm) {
 		own.scheduleCall(own, sendAt, func(at time.Duration) {
 			if !parent.isRemoved {
 				first := parent.newTransfer(number, 1)

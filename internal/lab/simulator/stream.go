@@ -100,7 +100,7 @@ func (s *simulation) assignOrigins(target *stream, owner *server) {
 	if neighbors := owner.region.neighbors; len(neighbors) > 0 {
 		backupRegion = neighbors[s.random.IntN(min(backupRegionCount, len(neighbors)))]
 	}
-	backup := s.chooseServer(backupRegion, owner)
+	backup := s.chooseServer(s.chooseRegionWithinLinks(target, owner, backupRegion), owner)
 	if backup == nil {
 		return
 	}

@@ -8,7 +8,7 @@
 // without a message. Relays publish their streams in their summaries, one OfferPage at a time.
 //
 // Saves cannot move quickly, so they come first. An owner keeps its saves within half of its share of each link
-// (ComputeSaveExcess), and copies divide what the saves leave (Planner.ChooseSources).
+// (SortBackups), and copies divide what the saves leave (Planner.ChooseSources).
 //
 // # Invariants
 //

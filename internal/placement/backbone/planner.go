@@ -229,7 +229,7 @@ func (p *Planner) appendRelays(options []option, now time.Duration, moved Copy) 
 			server = moved.Source
 		}
 		if server != "" {
-			cost := inbound.Cost / p.relayCostShare
+			cost := inbound.Cost / max(p.relayCostShare, 1e-12)
 			if moved.AvoidsRelays {
 				cost += max(owner.Cost, backup.Cost)
 			}

@@ -190,7 +190,9 @@ func (s *fakeServer) HoldReplica(location cluster.StreamLocation, sources []clus
 }
 
 func (s *fakeServer) SetSources(string, []cluster.NodeID) {}
-func (s *fakeServer) SetDraining(string, bool)            {}
+
+func (s *fakeServer) SetReason(string, placement.ReplicaReason) {}
+func (s *fakeServer) SetDraining(string, bool)                  {}
 
 func (s *fakeServer) ListReplicas() (replicas []placement.ReplicaReport) {
 	s.updateState(func() { replicas = slices.Collect(maps.Values(s.replicas)) })

@@ -168,9 +168,7 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	s := co.stream
 	n, t := s.node, co.transition
 	t.roster = n.membership.GetRoster()
-	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID {
-		return n.backups.getCandidates(t.roster, ownerID).rankBackups(s.name)
-	}
+	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID { return s.rankBackupsWithinLinks(t.roster, ownerID) }
 	preferred := co.listPreferredHolders()
 	owners := append(slices.Clone(preferred), n.self.ID)
 	if !n.canHold() {

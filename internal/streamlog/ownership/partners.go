@@ -1,16 +1,18 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement/backbone"
 )
 
 const (
-	// The backups of one owner are partnerCount servers in the nearest partnerRegionCount regions.
+	// The backups of one owner are partnerCount servers in the partnerRegionCount regions with the cheapest links.
 	partnerCount       = 6
 	partnerRegionCount = 3
 	// fallbackCount is the number of candidates in each further group.
@@ -19,7 +21,7 @@ const (
 
 // backupCandidates are the servers that may be a backup of one owner.
 type backupCandidates struct {
-	partners []cluster.NodeID // In the nearest regions.
+	partners []cluster.NodeID // In the regions with the cheapest links.
 	distant  []cluster.NodeID
 	local    []cluster.NodeID // In the owner's region.
 	expired  []cluster.NodeID // Without a lease.
@@ -30,6 +32,24 @@ type backupCandidates struct {
 // rankBackups returns the candidates for the backup of stream, best first.
 func (c backupCandidates) rankBackups(stream string) []cluster.NodeID {
 	return slices.Concat(rotateByStream(c.partners, stream), c.distant, rotateByStream(c.local, stream), c.expired)
+}
+
+// rankBackupsWithinLinks is rankBackups for an epoch of ownerID, with the candidates last whose link is full of saves.
+// Only an owner itself knows its other streams.
+func (s *stream) rankBackupsWithinLinks(roster *cluster.Roster, ownerID cluster.NodeID) []cluster.NodeID {
+	n := s.node
+	candidates := n.backups.getCandidates(roster, ownerID)
+	ranking := candidates.rankBackups(s.name)
+	backbone.SortBackups(roster, ownerID, ranking[:len(candidates.partners)+len(candidates.distant)], func(region string) int64 {
+		saveBps := cmp.Or(s.record.BitrateBps, n.maxBitrateBps)
+		for _, other := range n.streams {
+			if record := &other.record; other != s && record.Live && record.Owner.ID == ownerID && roster.GetRegion(record.Backup.ID) == region {
+				saveBps += record.BitrateBps
+			}
+		}
+		return saveBps
+	})
+	return ranking
 }
 
 // backupCache holds the results of listBackupCandidates for one roster, which all streams of an owner share.
@@ -68,7 +88,7 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 	}
 
 	var groups [][]cluster.NodeID
-	for _, region := range roster.ListNearestRegions(owner.Region) {
+	for _, region := range backbone.ListCheapestRegions(roster, owner.Region) {
 		if servers := selectServers(region, partnerCount, isLive); len(servers) > 0 {
 			groups = append(groups, servers)
 		}

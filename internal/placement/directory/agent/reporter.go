@@ -29,6 +29,7 @@ type Hub interface {
 	HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration)
 	SetSources(stream string, sources []cluster.NodeID)
 	SetDraining(stream string, draining bool)
+	SetReason(stream string, reason placement.ReplicaReason)
 	ListReplicas() []placement.ReplicaReport
 }
 
@@ -224,6 +225,7 @@ func (r *reporter) executeCommand(command *directorypb.Command) {
 	case placement.CommandHold:
 		r.hub.HoldReplica(location, sources, time.Duration(command.HoldNanoseconds))
 		r.hub.SetDraining(location.Stream, false)
+		r.hub.SetReason(location.Stream, placement.ReplicaReason(command.Reason))
 	case placement.CommandDrain:
 		r.hub.SetDraining(location.Stream, true)
 	case placement.CommandSetSources:

@@ -223,6 +223,9 @@ type ReplicaReport struct {
 	SubscriberCount int64                  `protobuf:"varint,6,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	Current         bool                   `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`
 	Draining        bool                   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	Late            bool                   `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
+	Reason          string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	StartedAtMillis int64                  `protobuf:"varint,11,opt,name=started_at_millis,json=startedAtMillis,proto3" json:"started_at_millis,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -311,6 +314,27 @@ func (x *ReplicaReport) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ReplicaReport) GetStartedAtMillis() int64 {
+	if x != nil {
+		return x.StartedAtMillis
+	}
+	return 0
 }
 
 type StreamLocation struct {
@@ -403,6 +427,7 @@ type Command struct {
 	Location        *StreamLocation        `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	Sources         []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	HoldNanoseconds int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
+	Reason          string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// On a heartbeat: the result of Policy.IsIsolated.
 	Isolated bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// On a heartbeat: all admission holds that the node knows.
@@ -469,6 +494,13 @@ func (x *Command) GetHoldNanoseconds() int64 {
 		return x.HoldNanoseconds
 	}
 	return 0
+}
+
+func (x *Command) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *Command) GetIsolated() bool {
@@ -936,6 +968,7 @@ type RegionSummary struct {
 	NewViewerFreeBps int64                   `protobuf:"varint,3,opt,name=new_viewer_free_bps,json=newViewerFreeBps,proto3" json:"new_viewer_free_bps,omitempty"`
 	DisplacedFreeBps int64                   `protobuf:"varint,4,opt,name=displaced_free_bps,json=displacedFreeBps,proto3" json:"displaced_free_bps,omitempty"`
 	Servers          []*RegionSummary_Server `protobuf:"bytes,5,rep,name=servers,proto3" json:"servers,omitempty"`
+	RelayOffers      *OfferPage              `protobuf:"bytes,10,opt,name=relay_offers,json=relayOffers,proto3" json:"relay_offers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1005,6 +1038,81 @@ func (x *RegionSummary) GetServers() []*RegionSummary_Server {
 	return nil
 }
 
+func (x *RegionSummary) GetRelayOffers() *OfferPage {
+	if x != nil {
+		return x.RelayOffers
+	}
+	return nil
+}
+
+type OfferPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         int32                  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	StreamHashes  []uint64               `protobuf:"fixed64,2,rep,packed,name=stream_hashes,json=streamHashes,proto3" json:"stream_hashes,omitempty"`
+	ServerIndexes []uint32               `protobuf:"varint,3,rep,packed,name=server_indexes,json=serverIndexes,proto3" json:"server_indexes,omitempty"`
+	Servers       []string               `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferPage) Reset() {
+	*x = OfferPage{}
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferPage) ProtoMessage() {}
+
+func (x *OfferPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferPage.ProtoReflect.Descriptor instead.
+func (*OfferPage) Descriptor() ([]byte, []int) {
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OfferPage) GetIndex() int32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *OfferPage) GetStreamHashes() []uint64 {
+	if x != nil {
+		return x.StreamHashes
+	}
+	return nil
+}
+
+func (x *OfferPage) GetServerIndexes() []uint32 {
+	if x != nil {
+		return x.ServerIndexes
+	}
+	return nil
+}
+
+func (x *OfferPage) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1016,7 +1124,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1136,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1149,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetStream() string {
@@ -1063,14 +1171,16 @@ type ListResponse struct {
 	// By server ID.
 	Replicas map[string]*ReplicaReport `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// One for each stream of ListRequest.batch.
-	Batch         []*ListResponse `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
+	Batch []*ListResponse `protobuf:"bytes,2,rep,name=batch,proto3" json:"batch,omitempty"`
+	// Absent if the policy explains nothing, or lacks the stream.
+	Plan          *StreamPlan `protobuf:"bytes,3,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1192,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1205,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetReplicas() map[string]*ReplicaReport {
@@ -1112,6 +1222,81 @@ func (x *ListResponse) GetBatch() []*ListResponse {
 	return nil
 }
 
+func (x *ListResponse) GetPlan() *StreamPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+type StreamPlan struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaTarget     int64                  `protobuf:"varint,1,opt,name=replica_target,json=replicaTarget,proto3" json:"replica_target,omitempty"`
+	Surging           bool                   `protobuf:"varint,2,opt,name=surging,proto3" json:"surging,omitempty"`
+	JoinTarget        string                 `protobuf:"bytes,3,opt,name=join_target,json=joinTarget,proto3" json:"join_target,omitempty"`
+	JoinStartsReplica bool                   `protobuf:"varint,4,opt,name=join_starts_replica,json=joinStartsReplica,proto3" json:"join_starts_replica,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StreamPlan) Reset() {
+	*x = StreamPlan{}
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPlan) ProtoMessage() {}
+
+func (x *StreamPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPlan.ProtoReflect.Descriptor instead.
+func (*StreamPlan) Descriptor() ([]byte, []int) {
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StreamPlan) GetReplicaTarget() int64 {
+	if x != nil {
+		return x.ReplicaTarget
+	}
+	return 0
+}
+
+func (x *StreamPlan) GetSurging() bool {
+	if x != nil {
+		return x.Surging
+	}
+	return false
+}
+
+func (x *StreamPlan) GetJoinTarget() string {
+	if x != nil {
+		return x.JoinTarget
+	}
+	return ""
+}
+
+func (x *StreamPlan) GetJoinStartsReplica() bool {
+	if x != nil {
+		return x.JoinStartsReplica
+	}
+	return false
+}
+
 type EntryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -1121,7 +1306,7 @@ type EntryRequest struct {
 
 func (x *EntryRequest) Reset() {
 	*x = EntryRequest{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1318,7 @@ func (x *EntryRequest) String() string {
 func (*EntryRequest) ProtoMessage() {}
 
 func (x *EntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1331,7 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
 func (*EntryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EntryRequest) GetRegion() string {
@@ -1165,7 +1350,7 @@ type EntryResponse struct {
 
 func (x *EntryResponse) Reset() {
 	*x = EntryResponse{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1362,7 @@ func (x *EntryResponse) String() string {
 func (*EntryResponse) ProtoMessage() {}
 
 func (x *EntryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1375,7 @@ func (x *EntryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryResponse.ProtoReflect.Descriptor instead.
 func (*EntryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryResponse) GetServers() []*EntryResponse_Server {
@@ -1211,7 +1396,7 @@ type RegionSummary_Server struct {
 
 func (x *RegionSummary_Server) Reset() {
 	*x = RegionSummary_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1408,7 @@ func (x *RegionSummary_Server) String() string {
 func (*RegionSummary_Server) ProtoMessage() {}
 
 func (x *RegionSummary_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1455,7 @@ type EntryResponse_Server struct {
 
 func (x *EntryResponse_Server) Reset() {
 	*x = EntryResponse_Server{}
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1467,7 @@ func (x *EntryResponse_Server) String() string {
 func (*EntryResponse_Server) ProtoMessage() {}
 
 func (x *EntryResponse_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_placement_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1480,7 @@ func (x *EntryResponse_Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryResponse_Server.ProtoReflect.Descriptor instead.
 func (*EntryResponse_Server) Descriptor() ([]byte, []int) {
-	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *EntryResponse_Server) GetId() string {
@@ -1336,7 +1521,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bdraining\x18\b \x01(\bR\bdraining\x12/\n" +
 	"\x13accepts_connections\x18\t \x01(\bR\x12acceptsConnections\x12\x1c\n" +
 	"\tcongested\x18\n" +
-	" \x01(\bR\tcongested\"\x80\x02\n" +
+	" \x01(\bR\tcongested\"\xd8\x02\n" +
 	"\rReplicaReport\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12%\n" +
@@ -1345,7 +1530,11 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x05depth\x18\x05 \x01(\x03R\x05depth\x12)\n" +
 	"\x10subscriber_count\x18\x06 \x01(\x03R\x0fsubscriberCount\x12\x18\n" +
 	"\acurrent\x18\a \x01(\bR\acurrent\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\xa1\x01\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12\x12\n" +
+	"\x04late\x18\t \x01(\bR\x04late\x12\x16\n" +
+	"\x06reason\x18\n" +
+	" \x01(\tR\x06reason\x12*\n" +
+	"\x11started_at_millis\x18\v \x01(\x03R\x0fstartedAtMillis\"\xa1\x01\n" +
 	"\x0eStreamLocation\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1353,12 +1542,13 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\xa1\x03\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\"\xb9\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
-	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x1a\n" +
+	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
 	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
 	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x1a@\n" +
@@ -1403,26 +1593,41 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aE\n" +
 	"\x17RelayedNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdc\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x03\n" +
 	"\rRegionSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12-\n" +
 	"\x13new_viewer_free_bps\x18\x03 \x01(\x03R\x10newViewerFreeBps\x12,\n" +
 	"\x12displaced_free_bps\x18\x04 \x01(\x03R\x10displacedFreeBps\x12A\n" +
-	"\aservers\x18\x05 \x03(\v2'.bitlark.directory.RegionSummary.ServerR\aservers\x1au\n" +
+	"\aservers\x18\x05 \x03(\v2'.bitlark.directory.RegionSummary.ServerR\aservers\x12?\n" +
+	"\frelay_offers\x18\n" +
+	" \x01(\v2\x1c.bitlark.directory.OfferPageR\vrelayOffers\x1au\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x13new_viewer_free_bps\x18\x02 \x01(\x03R\x10newViewerFreeBps\x12,\n" +
-	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\";\n" +
+	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\"\x87\x01\n" +
+	"\tOfferPage\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x05R\x05index\x12#\n" +
+	"\rstream_hashes\x18\x02 \x03(\x06R\fstreamHashes\x12%\n" +
+	"\x0eserver_indexes\x18\x03 \x03(\rR\rserverIndexes\x12\x18\n" +
+	"\aservers\x18\x04 \x03(\tR\aservers\";\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
-	"\x05batch\x18\x02 \x03(\tR\x05batch\"\xef\x01\n" +
+	"\x05batch\x18\x02 \x03(\tR\x05batch\"\xa2\x02\n" +
 	"\fListResponse\x12I\n" +
 	"\breplicas\x18\x01 \x03(\v2-.bitlark.directory.ListResponse.ReplicasEntryR\breplicas\x125\n" +
-	"\x05batch\x18\x02 \x03(\v2\x1f.bitlark.directory.ListResponseR\x05batch\x1a]\n" +
+	"\x05batch\x18\x02 \x03(\v2\x1f.bitlark.directory.ListResponseR\x05batch\x121\n" +
+	"\x04plan\x18\x03 \x01(\v2\x1d.bitlark.directory.StreamPlanR\x04plan\x1a]\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x01\"&\n" +
+	"\x05value\x18\x02 \x01(\v2 .bitlark.directory.ReplicaReportR\x05value:\x028\x01\"\x9e\x01\n" +
+	"\n" +
+	"StreamPlan\x12%\n" +
+	"\x0ereplica_target\x18\x01 \x01(\x03R\rreplicaTarget\x12\x18\n" +
+	"\asurging\x18\x02 \x01(\bR\asurging\x12\x1f\n" +
+	"\vjoin_target\x18\x03 \x01(\tR\n" +
+	"joinTarget\x12.\n" +
+	"\x13join_starts_replica\x18\x04 \x01(\bR\x11joinStartsReplica\"&\n" +
 	"\fEntryRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\"\x84\x01\n" +
 	"\rEntryResponse\x12A\n" +
@@ -1452,7 +1657,7 @@ func file_internal_placement_directory_directorypb_directory_proto_rawDescGZIP()
 	return file_internal_placement_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_placement_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_placement_directory_directorypb_directory_proto_goTypes = []any{
 	(*ServerReport)(nil),         // 0: bitlark.directory.ServerReport
 	(*ServerLoad)(nil),           // 1: bitlark.directory.ServerLoad
@@ -1466,53 +1671,57 @@ var file_internal_placement_directory_directorypb_directory_proto_goTypes = []an
 	(*WatchRequest)(nil),         // 9: bitlark.directory.WatchRequest
 	(*AdmissionHolds)(nil),       // 10: bitlark.directory.AdmissionHolds
 	(*RegionSummary)(nil),        // 11: bitlark.directory.RegionSummary
-	(*ListRequest)(nil),          // 12: bitlark.directory.ListRequest
-	(*ListResponse)(nil),         // 13: bitlark.directory.ListResponse
-	(*EntryRequest)(nil),         // 14: bitlark.directory.EntryRequest
-	(*EntryResponse)(nil),        // 15: bitlark.directory.EntryResponse
-	nil,                          // 16: bitlark.directory.Command.StandbySharesEntry
-	nil,                          // 17: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	nil,                          // 18: bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
-	(*RegionSummary_Server)(nil), // 19: bitlark.directory.RegionSummary.Server
-	nil,                          // 20: bitlark.directory.ListResponse.ReplicasEntry
-	(*EntryResponse_Server)(nil), // 21: bitlark.directory.EntryResponse.Server
+	(*OfferPage)(nil),            // 12: bitlark.directory.OfferPage
+	(*ListRequest)(nil),          // 13: bitlark.directory.ListRequest
+	(*ListResponse)(nil),         // 14: bitlark.directory.ListResponse
+	(*StreamPlan)(nil),           // 15: bitlark.directory.StreamPlan
+	(*EntryRequest)(nil),         // 16: bitlark.directory.EntryRequest
+	(*EntryResponse)(nil),        // 17: bitlark.directory.EntryResponse
+	nil,                          // 18: bitlark.directory.Command.StandbySharesEntry
+	nil,                          // 19: bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	nil,                          // 20: bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	(*RegionSummary_Server)(nil), // 21: bitlark.directory.RegionSummary.Server
+	nil,                          // 22: bitlark.directory.ListResponse.ReplicasEntry
+	(*EntryResponse_Server)(nil), // 23: bitlark.directory.EntryResponse.Server
 }
 var file_internal_placement_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: bitlark.directory.ServerReport.load:type_name -> bitlark.directory.ServerLoad
 	2,  // 1: bitlark.directory.ServerReport.replicas:type_name -> bitlark.directory.ReplicaReport
 	3,  // 2: bitlark.directory.Command.location:type_name -> bitlark.directory.StreamLocation
 	10, // 3: bitlark.directory.Command.admission_holds:type_name -> bitlark.directory.AdmissionHolds
-	16, // 4: bitlark.directory.Command.standby_shares:type_name -> bitlark.directory.Command.StandbySharesEntry
+	18, // 4: bitlark.directory.Command.standby_shares:type_name -> bitlark.directory.Command.StandbySharesEntry
 	3,  // 5: bitlark.directory.LocateResponse.location:type_name -> bitlark.directory.StreamLocation
 	7,  // 6: bitlark.directory.RouteRequest.batch:type_name -> bitlark.directory.RouteRequest
 	8,  // 7: bitlark.directory.RouteResponse.batch:type_name -> bitlark.directory.RouteResponse
 	4,  // 8: bitlark.directory.RouteResponse.commands:type_name -> bitlark.directory.Command
-	17, // 9: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
-	18, // 10: bitlark.directory.AdmissionHolds.relayed_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
-	19, // 11: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
-	20, // 12: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
-	13, // 13: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
-	21, // 14: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
-	2,  // 15: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
-	0,  // 16: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
-	5,  // 17: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
-	7,  // 18: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
-	9,  // 19: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
-	9,  // 20: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
-	12, // 21: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
-	14, // 22: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
-	4,  // 23: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
-	6,  // 24: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
-	8,  // 25: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
-	11, // 26: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
-	10, // 27: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
-	13, // 28: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
-	15, // 29: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 9: bitlark.directory.AdmissionHolds.remaining_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RemainingNanosecondsEntry
+	20, // 10: bitlark.directory.AdmissionHolds.relayed_nanoseconds:type_name -> bitlark.directory.AdmissionHolds.RelayedNanosecondsEntry
+	21, // 11: bitlark.directory.RegionSummary.servers:type_name -> bitlark.directory.RegionSummary.Server
+	12, // 12: bitlark.directory.RegionSummary.relay_offers:type_name -> bitlark.directory.OfferPage
+	22, // 13: bitlark.directory.ListResponse.replicas:type_name -> bitlark.directory.ListResponse.ReplicasEntry
+	14, // 14: bitlark.directory.ListResponse.batch:type_name -> bitlark.directory.ListResponse
+	15, // 15: bitlark.directory.ListResponse.plan:type_name -> bitlark.directory.StreamPlan
+	23, // 16: bitlark.directory.EntryResponse.servers:type_name -> bitlark.directory.EntryResponse.Server
+	2,  // 17: bitlark.directory.ListResponse.ReplicasEntry.value:type_name -> bitlark.directory.ReplicaReport
+	0,  // 18: bitlark.directory.Directory.ExchangeReports:input_type -> bitlark.directory.ServerReport
+	5,  // 19: bitlark.directory.Directory.LocateStream:input_type -> bitlark.directory.LocateRequest
+	7,  // 20: bitlark.directory.Directory.RouteViewer:input_type -> bitlark.directory.RouteRequest
+	9,  // 21: bitlark.directory.Directory.WatchSummaries:input_type -> bitlark.directory.WatchRequest
+	9,  // 22: bitlark.directory.Directory.WatchMarks:input_type -> bitlark.directory.WatchRequest
+	13, // 23: bitlark.directory.Directory.ListReplicas:input_type -> bitlark.directory.ListRequest
+	16, // 24: bitlark.directory.Directory.ListEntryServers:input_type -> bitlark.directory.EntryRequest
+	4,  // 25: bitlark.directory.Directory.ExchangeReports:output_type -> bitlark.directory.Command
+	6,  // 26: bitlark.directory.Directory.LocateStream:output_type -> bitlark.directory.LocateResponse
+	8,  // 27: bitlark.directory.Directory.RouteViewer:output_type -> bitlark.directory.RouteResponse
+	11, // 28: bitlark.directory.Directory.WatchSummaries:output_type -> bitlark.directory.RegionSummary
+	10, // 29: bitlark.directory.Directory.WatchMarks:output_type -> bitlark.directory.AdmissionHolds
+	14, // 30: bitlark.directory.Directory.ListReplicas:output_type -> bitlark.directory.ListResponse
+	17, // 31: bitlark.directory.Directory.ListEntryServers:output_type -> bitlark.directory.EntryResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_directory_directorypb_directory_proto_init() }
@@ -1526,7 +1735,7 @@ func file_internal_placement_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_directory_directorypb_directory_proto_rawDesc), len(file_internal_placement_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

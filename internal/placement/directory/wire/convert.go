@@ -5,6 +5,7 @@ package wire
 import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/placement/backbone"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
 )
 
@@ -52,6 +53,9 @@ func EncodeReplica(replica placement.ReplicaReport) *directorypb.ReplicaReport {
 		SubscriberCount: int64(replica.SubscriberCount),
 		Current:         replica.Current,
 		Draining:        replica.Draining,
+		Late:            replica.IsLate,
+		Reason:          string(replica.Reason),
+		StartedAtMillis: replica.StartedAtMillis,
 	}
 }
 
@@ -66,6 +70,9 @@ func DecodeReplica(message *directorypb.ReplicaReport) placement.ReplicaReport {
 		SubscriberCount: int(message.GetSubscriberCount()),
 		Current:         message.GetCurrent(),
 		Draining:        message.GetDraining(),
+		IsLate:          message.GetLate(),
+		Reason:          placement.ReplicaReason(message.GetReason()),
+		StartedAtMillis: message.GetStartedAtMillis(),
 	}
 }
 
@@ -128,6 +135,11 @@ func EncodeSummary(summary placement.RegionSummary) *directorypb.RegionSummary {
 		NewViewerFreeBps: summary.NewViewerFreeBps,
 		DisplacedFreeBps: summary.DisplacedFreeBps,
 	}
+	if page := summary.RelayOffers; page != nil {
+		message.RelayOffers = &directorypb.OfferPage{
+			Index: int32(page.Index), StreamHashes: page.StreamHashes, ServerIndexes: page.ServerIndexes, Servers: ConvertIDs[string](page.Servers),
+		}
+	}
 	for _, id := range summary.Servers {
 		message.Servers = append(message.Servers, &directorypb.RegionSummary_Server{Id: string(id)})
 	}
@@ -146,6 +158,11 @@ func DecodeSummary(message *directorypb.RegionSummary) placement.RegionSummary {
 		NewViewerFreeBps: message.NewViewerFreeBps,
 		DisplacedFreeBps: message.DisplacedFreeBps,
 	}
+	if page := message.RelayOffers; page != nil {
+		summary.RelayOffers = &backbone.OfferPage{
+			Index: int(page.Index), StreamHashes: page.StreamHashes, ServerIndexes: page.ServerIndexes, Servers: ConvertIDs[cluster.NodeID](page.Servers),
+		}
+	}
 	for _, server := range message.Servers {
 		summary.Servers = append(summary.Servers, cluster.NodeID(server.Id))
 		summary.ServerBudgets = append(summary.ServerBudgets, placement.ServerBudget{
@@ -163,6 +180,7 @@ func EncodeCommand(command placement.Command, location cluster.StreamLocation) *
 		Location:        EncodeLocation(location),
 		Sources:         ConvertIDs[string](command.Sources),
 		HoldNanoseconds: int64(command.HoldDuration),
+		Reason:          string(command.Reason),
 	}
 }
 
