@@ -29,7 +29,7 @@ func RunDirectory(ctx context.Context, settings config.Directory, environment En
 func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Directory, environment Environment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m, err := newMember(ctx, identity{role: cluster.RoleDirectory}, settings.Node, environment)
+	m, err := newMember(ctx, identity{role: cluster.RoleDirectory, links: settings.RegionLinks}, settings.Node, environment)
 	if err != nil {
 		return err
 	}

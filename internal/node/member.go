@@ -57,6 +57,7 @@ type identity struct {
 	dataDirectory string
 	// position is metadata.Options.Position.
 	position metadata.Position
+	links    []string
 }
 
 // newMember opens the internal listener of a node. It stays open until runServices returns or ctx ends.
@@ -78,6 +79,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			PeerAddress:   settings.PeerAddress,
 			CapacityBps:   own.capacityBps,
 			FailureDomain: own.failureDomain,
+			Links:         strings.Join(own.links, " "),
 			Live:          true,
 		},
 	}

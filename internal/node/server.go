@@ -58,7 +58,10 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 	if err != nil {
 		return err
 	}
-	m, err := newMember(ctx, identity{cluster.RoleServer, int64(settings.CapacityMbps * bitsPerMegabit), settings.FailureDomain, settings.DataDir, position}, settings.Node, environment)
+	m, err := newMember(ctx, identity{
+		role: cluster.RoleServer, capacityBps: int64(settings.CapacityMbps * bitsPerMegabit), failureDomain: settings.FailureDomain,
+		dataDirectory: settings.DataDir, position: position,
+	}, settings.Node, environment)
 	if err != nil {
 		return err
 	}
