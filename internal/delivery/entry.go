@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -20,7 +21,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
 		return causeFull
 	}
-	if s.Hops == 0 && !options.Hub.HasReplica(s.Stream) {
+	if s.Hops == 0 && (!options.Hub.HasReplica(s.Stream) || s.kind == placement.ViewerNew && service.isInReserve()) {
 		if target := s.routeEntry(ctx); target.ID != "" {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}
@@ -39,6 +40,14 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	return err
 }
 
+// isInReserve reports whether the server's last capacity for new viewers is in use, which the directory keeps for small streams.
+func (s *Service) isInReserve() (isInReserve bool) {
+	s.slots.updateBudget(func(budget *admission.Budget) {
+		isInReserve = placement.IsInReserve(budget.GetFreeBps(placement.ViewerNew), s.options.Self.CapacityBps)
+	})
+	return isInReserve
+}
+
 // newOfflineProblem is the answer for a stream that is not live, and has nothing for the viewer in its window.
 func (s *Session) newOfflineProblem() *api.Problem {
 	if s.Token != "" && s.service.options.Hub.IsTakenDown(s.Stream, s.after) {
@@ -47,7 +56,7 @@ func (s *Session) newOfflineProblem() *api.Problem {
 	return api.NewOfflineProblem(s.Stream)
 }
 
-// routeEntry asks the directory whether this server, which has capacity, should start a replica for
+// routeEntry asks the directory whether this server, which has capacity, should serve
 // the viewer. It returns the zero Member unless the answer is another node.
 func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	request := s.newRouteRequest()

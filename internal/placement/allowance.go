@@ -2,7 +2,6 @@ package placement
 
 import (
 	"sync/atomic"
-	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -14,6 +13,8 @@ const (
 	spillRoundTripCount = 3
 	// spillReportDelay is the time from a redirect to a summary that does not depend on the distance.
 	spillReportDelay = ReportInterval / 2
+	// allowanceDecay is the share of an allowance's moving sums that survives one summary.
+	allowanceDecay = 0.7
 	// returnSharePerSecond of a region's capacity, and at least minReturnCount viewers for each
 	// directory node and summary, may return to it from one other region.
 	returnSharePerSecond = 0.0025
@@ -26,6 +27,10 @@ type allowance struct {
 	receivedAt instant
 	spillBps   int64
 	returnBps  int64
+	// declineSum and spilledSum are moving sums of the fall in the region's offers, and of this node's part in it.
+	declineSum, spilledSum float64
+	// unreportedBps was spilled too late for this summary.
+	unreportedBps float64
 
 	// Lookups use these without a lock.
 	spilledBps, returnedBps atomic.Int64
@@ -43,19 +48,25 @@ func (p *regionPolicy) countSpillingNodes(now instant, topology *topology, targe
 	return count
 }
 
-// setAllowance forecasts the free capacity of offer from the change since previous, which may be nil.
+// setAllowance forecasts the free capacity of offer from the change since previous, which may be nil. This
+// node's portion of it is its portion of the recent decline, and an equal one until that is known.
 func (p *regionPolicy) setAllowance(now instant, offer, previous *regionOffer) {
 	topology := p.topology.Load()
-	nodeCount, freeBps := float64(p.countSpillingNodes(now, topology, offer.region)), float64(offer.newViewerFreeBps)
+	directoryCount, freeBps := float64(len(topology.directories)), float64(offer.newViewerFreeBps)
+	var declineBps, spilledBps, transitShare float64
 	if previous != nil {
-		elapsed := max(now-previous.receivedAt, SummaryInterval).Seconds()
 		transit := spillReportDelay + spillRoundTripCount*min(topology.estimateRoundTrip(p.self.Region, offer.directory), SummaryInterval)
-		spillRate := nodeCount * float64(previous.spilledBps.Load()) / elapsed
-		localRate := max(float64(previous.newViewerFreeBps-offer.newViewerFreeBps)/elapsed-spillRate, 0)
-		freeBps -= spillRate*transit.Seconds() + localRate*(transit+SummaryInterval).Seconds()
+		transitShare = float64(transit) / float64(max(now-previous.receivedAt, SummaryInterval))
+		declineBps, spilledBps = max(float64(previous.newViewerFreeBps)-freeBps, 0), float64(previous.spilledBps.Load())
+		offer.unreportedBps = min(transitShare, 1) * spilledBps
+		offer.declineSum = allowanceDecay*previous.declineSum + declineBps
+		offer.spilledSum = allowanceDecay*previous.spilledSum + previous.unreportedBps + spilledBps - offer.unreportedBps
 	}
-	offer.receivedAt, offer.spillBps = now, int64(freeBps/nodeCount)
-	offer.returnBps = int64(returnSharePerSecond * float64(offer.capacityBps) * float64(SummaryInterval) / float64(time.Second) / float64(len(topology.directories)))
+	priorBps := localReserveShare*float64(offer.capacityBps) + 1
+	priorPortion := 1 / float64(p.countSpillingNodes(now, topology, offer.region))
+	portion := min((offer.spilledSum+priorPortion*priorBps)/(offer.declineSum+priorBps), 1/directoryCount)
+	offer.receivedAt, offer.spillBps = now, int64(portion*freeBps-transitShare*max(portion*declineBps, spilledBps))
+	offer.returnBps = int64(returnSharePerSecond * SummaryInterval.Seconds() * float64(offer.capacityBps) / directoryCount)
 }
 
 func (a *allowance) allowsSpill() bool { return a.spilledBps.Load() < a.spillBps }

@@ -99,18 +99,16 @@ func (l *lookup) chooseReturnTarget() cluster.NodeID {
 }
 
 // countSkippedRegions returns how many of regions, the nearest first, a viewer of another region passes
-// over after a full server here has turned it away. A new viewer has found its own region full or silent.
-// Displaced viewers are probably filling the last free servers here faster than they report, and each
+// over after a full server here has turned it away. It has found its own region full or silent, whose last summary
+// may still offer servers that have failed. Displaced viewers are probably filling the last free servers here faster than they report, and each
 // has few redirects left.
 func (l *lookup) countSkippedRegions(regions []*regionState) int {
 	server := l.topology.serversByID[l.ExcludedServer]
 	switch {
 	case server == nil || regions[0].name == l.policy.self.Region:
 		return 0
-	case l.Kind == ViewerNew:
+	case l.Kind == ViewerNew || !server.isContended(l.now):
 		return 1
-	case !server.isContended(l.now):
-		return 0
 	}
 	return 1 + slices.IndexFunc(regions, func(region *regionState) bool { return region.name == l.policy.self.Region })
 }

@@ -37,7 +37,7 @@ func (l *lookup) mayBeCutOff() bool {
 // own region sends no summaries. All viewers of that region have their standby server here.
 func (l *lookup) isOverflowOfSilentRegion() bool {
 	regions := l.listRegions()
-	return l.countSkippedRegions(regions) > 0 && regions[0].getOffer(l.now) == nil
+	return l.countSkippedRegions(regions) > 1 && regions[0].getOffer(l.now) == nil
 }
 
 // routeEvacuatedViewer returns a server of another region for a displaced viewer of a degraded or silent

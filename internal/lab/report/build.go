@@ -66,7 +66,7 @@ func (r *Report) addSeries(scenario *workload.Scenario, m *Measurements, samples
 	var sample ClusterSample
 	var deliveredBytes, windowBytes int64
 	windowSeconds := min(goodputWindowSeconds, len(m.Seconds))
-	windowCapacityBytes := scenario.ServerCapacityBps / 8 * int64(scenario.Scaling.ServerCount*windowSeconds)
+	windowCapacityBytes := scenario.ComputeCapacityBps(scenario.Regions...) / 8 * int64(windowSeconds)
 	for index := range m.Seconds {
 		for len(samples) > 0 && samples[0].Second <= index {
 			sample, samples = samples[0], samples[1:]

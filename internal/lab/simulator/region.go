@@ -74,7 +74,7 @@ func newRegion(s *simulation, index int) *region {
 	}
 	for serverIndex := range spec.ServerCount {
 		server := &server{node: newNode(cluster.RoleServer, serverIndex)}
-		server.member.CapacityBps = s.scenario.ServerCapacityBps
+		server.member.CapacityBps = s.scenario.GetServerCapacityBps(serverIndex)
 		server.handleRequest, s.nodesByID[server.member.ID] = server.handleJoin, &server.node
 		server.resetState()
 		r.servers, s.serversByID[server.member.ID] = append(r.servers, server), server
@@ -173,15 +173,16 @@ func (r *region) runUntilBarrier() {
 }
 
 func (r *region) updateRoom() {
-	var freeBps int64
+	var freeBps, capacityBps int64
 	r.hasFailed = r.findRunningDirectory(0) == nil
 	for _, s := range r.servers {
+		capacityBps += s.member.CapacityBps
 		r.hasFailed = r.hasFailed && (s.state == nodeKilled || s.state == nodePaused)
 		if s.state == nodeRunning {
 			freeBps += s.budget.GetFreeBps(placement.ViewerNew)
 		}
 	}
-	r.hasRoom = float64(freeBps) > roomShare*float64(r.simulation.scenario.ServerCapacityBps)*float64(len(r.servers))
+	r.hasRoom = float64(freeBps) > roomShare*float64(capacityBps)
 }
 
 // findRegionWithRoom returns the nearest region with room, or fallback if there is none. It skips r

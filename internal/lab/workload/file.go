@@ -27,10 +27,12 @@ type File struct {
 
 // Fleet describes the servers.
 type Fleet struct {
-	RegionCount        int       `yaml:"regions"`
-	ServerCount        int       `yaml:"servers"`
-	ServerCapacityMbps float64   `yaml:"server_capacity_mbps"`
-	ServerWeights      []float64 `yaml:"server_weights"`
+	RegionCount        int     `yaml:"regions"`
+	ServerCount        int     `yaml:"servers"`
+	ServerCapacityMbps float64 `yaml:"server_capacity_mbps"`
+	// CapacityFactors multiply the capacities of each region's servers in turn.
+	CapacityFactors []float64 `yaml:"capacity_factors"`
+	ServerWeights   []float64 `yaml:"server_weights"`
 	// RegionLinkGbps is the capacity between two regions in each direction, or 0 for no limit.
 	RegionLinkGbps float64 `yaml:"region_link_gbps"`
 	// HasUndeclaredLinks leaves that capacity out of the nodes' settings.

@@ -25,8 +25,6 @@ type Scenario struct {
 	Scale    float64
 	Duration time.Duration
 	Regions  []Region
-	// ServerCapacityBps is the payload capacity of each server.
-	ServerCapacityBps int64
 	// Streams starts with the streams that are live at time 0, by rank. The streams that
 	// broadcast churn starts later follow.
 	Streams []Stream
@@ -75,11 +73,10 @@ func NewScenario(file *File, scale float64) (*Scenario, error) {
 	}
 	s := &Scenario{
 		Name: file.Name, Seed: file.Seed, Scale: scale, Duration: file.Duration,
-		ServerCapacityBps: convertMbps(file.Fleet.ServerCapacityMbps),
-		fleet:             file.Fleet,
-		background:        file.Background,
-		regionBySite:      make([]int, file.Fleet.RegionCount),
-		viewerShares:      normalizeWeights(file.Background.ViewerWeights, slices.Repeat([]float64{1}, file.Fleet.RegionCount)),
+		fleet:        file.Fleet,
+		background:   file.Background,
+		regionBySite: make([]int, file.Fleet.RegionCount),
+		viewerShares: normalizeWeights(file.Background.ViewerWeights, slices.Repeat([]float64{1}, file.Fleet.RegionCount)),
 	}
 	s.Regions = buildRegions(normalizeWeights(file.Fleet.ServerWeights, s.viewerShares), s.viewerShares,
 		max(2, s.scaleCount(file.Fleet.ServerCount)), scale < 1)
@@ -96,6 +93,24 @@ func NewScenario(file *File, scale float64) (*Scenario, error) {
 	}
 	s.addBroadcastChurn()
 	return s, nil
+}
+
+// GetServerCapacityBps returns the payload capacity of the server with serverIndex in any region.
+func (s *Scenario) GetServerCapacityBps(serverIndex int) int64 {
+	if factors := s.fleet.CapacityFactors; len(factors) > 0 {
+		return convertMbps(factors[serverIndex%len(factors)] * s.fleet.ServerCapacityMbps)
+	}
+	return convertMbps(s.fleet.ServerCapacityMbps)
+}
+
+// ComputeCapacityBps returns the payload capacity of all servers of regions.
+func (s *Scenario) ComputeCapacityBps(regions ...Region) (capacityBps int64) {
+	for _, region := range regions {
+		for serverIndex := range region.ServerCount {
+			capacityBps += s.GetServerCapacityBps(serverIndex)
+		}
+	}
+	return capacityBps
 }
 
 func validateScale(file *File, scale float64) error {

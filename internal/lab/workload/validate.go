@@ -39,6 +39,9 @@ func validateFile(file *File, keys keySet) error {
 	v.checkRange("fleet.regions", float64(file.Fleet.RegionCount), 1, float64(len(listSites())))
 	v.checkRange("fleet.servers", float64(file.Fleet.ServerCount), float64(max(2, file.Fleet.RegionCount)), maxServerCount)
 	v.checkRange("fleet.server_capacity_mbps", file.Fleet.ServerCapacityMbps, 1, maxRate)
+	for _, factor := range file.Fleet.CapacityFactors {
+		v.checkRange("fleet.capacity_factors", factor, 0.01, 100)
+	}
 	v.checkRange("fleet.region_link_gbps", file.Fleet.RegionLinkGbps, 0.001, 1e6)
 	v.checkWeights("fleet.server_weights", file.Fleet.ServerWeights)
 	v.checkBackground(file.Background)

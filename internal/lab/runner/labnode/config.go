@@ -72,8 +72,8 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
 	switch node.Role {
 	case cluster.RoleServer:
-		nodeConfig.Endpoint.RateBps = p.Scenario.ServerCapacityBps
-		nodeConfig.Server = buildServerSettings(p, buildMemberSettings(p, node, common, files), files)
+		nodeConfig.Endpoint.RateBps = p.Scenario.GetServerCapacityBps(node.Ordinal)
+		nodeConfig.Server = buildServerSettings(p, node, buildMemberSettings(p, node, common, files), files)
 	case cluster.RoleDirectory:
 		settings := config.NewDefault[config.Directory]()
 		settings.Node, settings.AdminTokenFile = buildMemberSettings(p, node, common, files), files.SecretFile
@@ -113,7 +113,7 @@ func buildMemberSettings(p *plan.Plan, node plan.Node, common config.Common, fil
 	return settings
 }
 
-func buildServerSettings(p *plan.Plan, member config.Node, files Files) *config.Server {
+func buildServerSettings(p *plan.Plan, node plan.Node, member config.Node, files Files) *config.Server {
 	var maxBitrateBps int64
 	for _, stream := range p.Scenario.Streams {
 		maxBitrateBps = max(maxBitrateBps, stream.BitrateBps)
@@ -121,7 +121,7 @@ func buildServerSettings(p *plan.Plan, member config.Node, files Files) *config.
 	settings := config.NewDefault[config.Server]()
 	settings.CongestionControl = "reno" // The emulator paces the bytes, so the kernel must not.
 	settings.Node, settings.DataDir = member, files.DataDirectory
-	settings.CapacityMbps = float64(p.ShrinkSize(p.Scenario.ServerCapacityBps)) / bitsPerMegabit
+	settings.CapacityMbps = float64(p.ShrinkSize(p.Scenario.GetServerCapacityBps(node.Ordinal))) / bitsPerMegabit
 	settings.MaxBitrateMbps = float64(p.ShrinkSize(maxBitrateBps)+1) / bitsPerMegabit
 	settings.MaxSlotsPerAddress = 0 // Thousands of viewers share the address of each worker.
 	return &settings

@@ -29,8 +29,10 @@ type Node struct {
 	Role cluster.Role
 	// Region and Host are indexes of Scenario.Regions and Spec.Hosts.
 	Region, Host int
-	HostName     string
-	BasePort     int
+	// Ordinal numbers the nodes of one role and region.
+	Ordinal  int
+	HostName string
+	BasePort int
 	// UsesTLS is true if PortPublic serves HTTPS.
 	UsesTLS bool
 }
@@ -100,7 +102,7 @@ func (p *Plan) placeNodes() error {
 		}
 		p.Nodes = append(p.Nodes, Node{
 			ID: cluster.NodeID(fmt.Sprintf("%s-%s-%d", role, regions[region].Name, ordinal)), Role: role,
-			Region: region, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
+			Region: region, Ordinal: ordinal, Host: host, HostName: p.Hosts[host], BasePort: firstPort + portsPerNode*nodeCounts[host],
 			UsesTLS: p.Access.UsesTLS() && role != cluster.RoleMetadata,
 		})
 		nodeCounts[host]++
