@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"testing"
+
+	"bitlark.example/bitlark/internal/transport/tlsbatch"
 )
 
 func TestSuspendedChunkedResponseContinuesAndEndsWithATrailer(t *testing.T) {
-	chunks := [][]byte{[]byte("small"), bytes.Repeat([]byte("medium"), 9000), bytes.Repeat([]byte("large"), batchSize)}
+	chunks := [][]byte{[]byte("small"), bytes.Repeat([]byte("medium"), 9000), bytes.Repeat([]byte("large"), tlsbatch.BatchSize)}
 	for _, scheme := range []string{"http", "https"} {
 		for _, path := range []string{"/", fallbackPath, "/aborted"} {
 			resumers := make(chan Resumer, 1)

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
+
+	"bitlark.example/bitlark/internal/transport/tlsbatch"
 )
 
 // startContentServer serves as many bytes of content as the path says.
@@ -30,7 +32,7 @@ func TestTLSBodiesArriveIntact(t *testing.T) {
 		transport.TLSClientConfig.MaxVersion = version
 		transport.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 		for _, expectsResume := range []bool{false, true} {
-			for _, size := range []int{len(content), 0, 1, maxRecordSize, batchSize, batchSize + 4096, len(content)} {
+			for _, size := range []int{len(content), 0, 1, tlsbatch.MaxRecordSize, tlsbatch.BatchSize, tlsbatch.BatchSize + 4096, len(content)} {
 				server.listener.writeCount.Store(0)
 				response, actual := server.fetchBody(t, "/"+strconv.Itoa(size))
 				if !bytes.Equal(actual, content[:size]) || response.TLS.DidResume != expectsResume {
@@ -47,12 +49,12 @@ func TestTLSBodiesArriveIntact(t *testing.T) {
 
 func TestFirstBodyOfAConnectionHasSmallRecords(t *testing.T) {
 	server, _ := startContentServer(t, "https")
-	buffer := make([]byte, batchSize)
+	buffer := make([]byte, tlsbatch.BatchSize)
 	// Responses without a body do not end the small records.
 	for range 20 {
 		server.fetchBody(t, "/0")
 	}
-	for _, expected := range []int{initialRecordSize, maxRecordSize} {
+	for _, expected := range []int{initialRecordSize, tlsbatch.MaxRecordSize} {
 		response, _ := server.fetchBody(t, "/0")
 		response.Request.URL.Path = "/100000"
 		response, err := server.client.Do(response.Request)
@@ -82,7 +84,7 @@ func (c *recordingConn) Write(data []byte) (int, error) {
 func TestOnlyTheFirstFlightIsSentInShortPackets(t *testing.T) {
 	socket, flight := new(recordingConn), make([]byte, 2*maxHandshakePacketSize+1)
 	rand.Read(flight)
-	transport := &batchingConn{Conn: socket}
+	transport := &ciphertextConn{Conn: socket}
 	for _, expectedCount := range []int{3, 1} {
 		socket.writes = nil
 		if length, err := transport.Write(flight); length != len(flight) || err != nil || len(socket.writes) != expectedCount || !bytes.Equal(bytes.Join(socket.writes, nil), flight) {

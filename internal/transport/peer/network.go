@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/congestion"
 	"bitlark.example/bitlark/internal/transport/credentials"
+	"bitlark.example/bitlark/internal/transport/tlsbatch"
 )
 
 const (
@@ -82,7 +83,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 		if settings.ServerName == "" {
 			settings.ServerName, _, _ = net.SplitHostPort(member.PeerAddress)
 		}
-		secured = tls.Client(connection, settings)
+		secured = tlsbatch.NewConn(connection, settings, tls.Client)
 	}
 	_, err = secured.Write(encodeHandshake(handshake{from: n.options.Self, to: to, protocol: protocol}, n.handshakeKeys[0]))
 	if !stopClose() {
@@ -136,7 +137,7 @@ func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
-		secured = tls.Server(connection, n.options.TLS)
+		secured = tlsbatch.NewConn(connection, n.options.TLS, tls.Server)
 	}
 	received, err := readHandshake(secured, n.options.Self, n.handshakeKeys)
 	if !stopClose() {
