@@ -38,16 +38,21 @@ func (s *Service) GetHeldStream(stream string) (held ownership.HeldStream, isHel
 	return s.node.GetHeldStream(stream)
 }
 
-// publishHints tells other nodes which segments from before a restore this server stores. Their records may not name it.
+// publishHints tells other nodes of the segments from before a restore, and of the interim copies, that this server stores.
+// Their records may not name it.
 func (s *Service) publishHints(ctx context.Context) {
-	isPublished := make(map[string]bool)
+	publishedAt := make(map[string]time.Time)
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		var streams []string
-		s.useNode(func(node *ownership.Node, _ time.Time) { streams = slices.Collect(maps.Keys(node.ListRetained())) })
-		streams = slices.DeleteFunc(streams, func(stream string) bool { return isPublished[stream] })
+		s.useNode(func(node *ownership.Node, _ time.Time) {
+			streams = slices.AppendSeq(node.ListInterimCopies(), maps.Keys(node.ListRetained()))
+		})
+		maps.DeleteFunc(publishedAt, func(_ string, at time.Time) bool { return time.Since(at) > hintLifetime/2 })
+		slices.Sort(streams)
+		streams = slices.DeleteFunc(slices.Compact(streams), func(stream string) bool { return !publishedAt[stream].IsZero() })
 		if s.options.Metadata.PublishWindows(ctx, streams, hintLifetime) == nil {
 			for _, stream := range streams {
-				isPublished[stream] = true
+				publishedAt[stream] = time.Now()
 			}
 		}
 	}

@@ -131,7 +131,8 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *log
 		return answer
 	}
 	record, err := s.lookUpRecord(ctx, request.Stream)
-	if mayBeRetained || errors.Is(err, metadata.ErrHistoryLost) {
+	mayBeInterimCopy := isRetry && err == nil && ownership.ClassifyNumber(record, request.Number) == nil
+	if mayBeRetained || mayBeInterimCopy || errors.Is(err, metadata.ErrHistoryLost) {
 		if answer.response = s.readByHints(ctx, request); answer.response != nil {
 			return answer
 		}

@@ -7,13 +7,15 @@
 package logpb
 
 import (
-	accesspb "bitlark.example/bitlark/internal/access/accesspb"
-	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
+	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
 )
 
 const (
@@ -576,6 +578,8 @@ type Message struct {
 	//	*Message_AssignmentQuery
 	//	*Message_JumpVoteRequest
 	//	*Message_JumpVote
+	//	*Message_CopyOffer
+	//	*Message_CopyAccept
 	//	*Message_LeaseRequest
 	//	*Message_LeaseAnswer
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
@@ -773,6 +777,24 @@ func (x *Message) GetJumpVote() *JumpVote {
 	return nil
 }
 
+func (x *Message) GetCopyOffer() *CopyOffer {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_CopyOffer); ok {
+			return x.CopyOffer
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetCopyAccept() *CopyAccept {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_CopyAccept); ok {
+			return x.CopyAccept
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLeaseRequest() *LeaseRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_LeaseRequest); ok {
@@ -866,6 +888,14 @@ type Message_JumpVote struct {
 	JumpVote *JumpVote `protobuf:"bytes,18,opt,name=jump_vote,json=jumpVote,proto3,oneof"`
 }
 
+type Message_CopyOffer struct {
+	CopyOffer *CopyOffer `protobuf:"bytes,40,opt,name=copy_offer,json=copyOffer,proto3,oneof"`
+}
+
+type Message_CopyAccept struct {
+	CopyAccept *CopyAccept `protobuf:"bytes,41,opt,name=copy_accept,json=copyAccept,proto3,oneof"`
+}
+
 type Message_LeaseRequest struct {
 	LeaseRequest *LeaseRequest `protobuf:"bytes,30,opt,name=lease_request,json=leaseRequest,proto3,oneof"`
 }
@@ -905,6 +935,10 @@ func (*Message_AssignmentQuery) isMessage_Kind() {}
 func (*Message_JumpVoteRequest) isMessage_Kind() {}
 
 func (*Message_JumpVote) isMessage_Kind() {}
+
+func (*Message_CopyOffer) isMessage_Kind() {}
+
+func (*Message_CopyAccept) isMessage_Kind() {}
 
 func (*Message_LeaseRequest) isMessage_Kind() {}
 
@@ -2129,6 +2163,159 @@ func (x *Fetch) GetRequiredBps() int64 {
 	return 0
 }
 
+// CopyOffer asks the receiver to fetch saved entries that may be on no other server. One without runs is a probe.
+type CopyOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the sender's record.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Ascending.
+	Runs          []*EntryRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyOffer) Reset() {
+	*x = CopyOffer{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyOffer) ProtoMessage() {}
+
+func (x *CopyOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyOffer.ProtoReflect.Descriptor instead.
+func (*CopyOffer) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CopyOffer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CopyOffer) GetRuns() []*EntryRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// EntryRun has the positions first to last, inclusive, of one epoch.
+type EntryRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryRun) Reset() {
+	*x = EntryRun{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryRun) ProtoMessage() {}
+
+func (x *EntryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryRun.ProtoReflect.Descriptor instead.
+func (*EntryRun) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EntryRun) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EntryRun) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EntryRun) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// CopyAccept answers a CopyOffer if the sender can store entries.
+type CopyAccept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyAccept) Reset() {
+	*x = CopyAccept{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyAccept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyAccept) ProtoMessage() {}
+
+func (x *CopyAccept) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyAccept.ProtoReflect.Descriptor instead.
+func (*CopyAccept) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{26}
+}
+
 type Fetched struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2148,7 +2335,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2347,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2360,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fetched) GetPosition() uint64 {
@@ -2238,7 +2425,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2437,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2450,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{25}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseRequest) GetBootId() uint64 {
@@ -2299,7 +2486,7 @@ type LeaseAnswer struct {
 
 func (x *LeaseAnswer) Reset() {
 	*x = LeaseAnswer{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2498,7 @@ func (x *LeaseAnswer) String() string {
 func (*LeaseAnswer) ProtoMessage() {}
 
 func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2511,7 @@ func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAnswer.ProtoReflect.Descriptor instead.
 func (*LeaseAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{26}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseAnswer) GetRequest() *LeaseRequest {
@@ -2401,7 +2588,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"Checkpoint\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
 	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xe5\b\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xe0\t\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -2425,7 +2612,11 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"assignment\x12L\n" +
 	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12M\n" +
 	"\x11jump_vote_request\x18\x11 \x01(\v2\x1f.bitlark.ingest.JumpVoteRequestH\x00R\x0fjumpVoteRequest\x127\n" +
-	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12C\n" +
+	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12:\n" +
+	"\n" +
+	"copy_offer\x18( \x01(\v2\x19.bitlark.ingest.CopyOfferH\x00R\tcopyOffer\x12=\n" +
+	"\vcopy_accept\x18) \x01(\v2\x1a.bitlark.ingest.CopyAcceptH\x00R\n" +
+	"copyAccept\x12C\n" +
 	"\rlease_request\x18\x1e \x01(\v2\x1c.bitlark.ingest.LeaseRequestH\x00R\fleaseRequest\x12@\n" +
 	"\flease_answer\x18\x1f \x01(\v2\x1b.bitlark.ingest.LeaseAnswerH\x00R\vleaseAnswer\x12\x1d\n" +
 	"\n" +
@@ -2526,7 +2717,16 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"needed_bps\x18\n" +
 	" \x01(\x03R\tneededBps\x12)\n" +
 	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\x12!\n" +
-	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"\x86\x02\n" +
+	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"O\n" +
+	"\tCopyOffer\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
+	"\x04runs\x18\x02 \x03(\v2\x18.bitlark.ingest.EntryRunR\x04runs\"J\n" +
+	"\bEntryRun\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\f\n" +
+	"\n" +
+	"CopyAccept\"\x86\x02\n" +
 	"\aFetched\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
@@ -2567,7 +2767,7 @@ func file_internal_streamlog_logpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(EpochState)(0),            // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),            // 1: bitlark.ingest.Segment
@@ -2594,15 +2794,18 @@ var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(*Assignment)(nil),         // 22: bitlark.ingest.Assignment
 	(*AssignmentQuery)(nil),    // 23: bitlark.ingest.AssignmentQuery
 	(*Fetch)(nil),              // 24: bitlark.ingest.Fetch
-	(*Fetched)(nil),            // 25: bitlark.ingest.Fetched
-	(*LeaseRequest)(nil),       // 26: bitlark.ingest.LeaseRequest
-	(*LeaseAnswer)(nil),        // 27: bitlark.ingest.LeaseAnswer
-	nil,                        // 28: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*segmentpb.Timeline)(nil), // 29: bitlark.segment.Timeline
-	(*accesspb.Policy)(nil),    // 30: bitlark.access.Policy
+	(*CopyOffer)(nil),          // 25: bitlark.ingest.CopyOffer
+	(*EntryRun)(nil),           // 26: bitlark.ingest.EntryRun
+	(*CopyAccept)(nil),         // 27: bitlark.ingest.CopyAccept
+	(*Fetched)(nil),            // 28: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),       // 29: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),        // 30: bitlark.ingest.LeaseAnswer
+	nil,                        // 31: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil), // 32: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),    // 33: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
-	29, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
+	32, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
 	2,  // 1: bitlark.ingest.Segment.parts:type_name -> bitlark.ingest.Part
 	3,  // 2: bitlark.ingest.Segment.open:type_name -> bitlark.ingest.OpenSegment
 	1,  // 3: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
@@ -2618,31 +2821,34 @@ var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
 	20, // 13: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
 	21, // 14: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
 	24, // 15: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	25, // 16: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	28, // 16: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
 	22, // 17: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
 	23, // 18: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
 	11, // 19: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
 	12, // 20: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
-	26, // 21: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
-	27, // 22: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
-	8,  // 23: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	8,  // 24: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
-	13, // 25: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	10, // 26: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
-	0,  // 27: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 28: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 29: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 30: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 31: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	1,  // 32: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	26, // 33: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
-	28, // 34: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
-	30, // 35: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	25, // 21: bitlark.ingest.Message.copy_offer:type_name -> bitlark.ingest.CopyOffer
+	27, // 22: bitlark.ingest.Message.copy_accept:type_name -> bitlark.ingest.CopyAccept
+	29, // 23: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
+	30, // 24: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
+	8,  // 25: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	8,  // 26: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	13, // 27: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	10, // 28: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 29: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 30: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 31: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 32: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 33: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	26, // 34: bitlark.ingest.CopyOffer.runs:type_name -> bitlark.ingest.EntryRun
+	1,  // 35: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	29, // 36: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	31, // 37: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	33, // 38: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_streamlog_logpb_messages_proto_init() }
@@ -2667,6 +2873,8 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 		(*Message_AssignmentQuery)(nil),
 		(*Message_JumpVoteRequest)(nil),
 		(*Message_JumpVote)(nil),
+		(*Message_CopyOffer)(nil),
+		(*Message_CopyAccept)(nil),
 		(*Message_LeaseRequest)(nil),
 		(*Message_LeaseAnswer)(nil),
 	}
@@ -2676,7 +2884,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_messages_proto_rawDesc), len(file_internal_streamlog_logpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

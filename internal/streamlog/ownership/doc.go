@@ -48,6 +48,8 @@
 //	recoverer          closes an epoch without a running holder
 //	window             indexes, stores and expires the entries
 //	repair             fetches missing entries
+//	interimSource      offers the window to another server while no epoch replaces a lost partner
+//	interimCopy        fetches such a window
 //	recordAccess       reads and swaps the record
 //
 // The tests check the invariants in seeded fault schedules, in exhaustive models, and with each safety rule

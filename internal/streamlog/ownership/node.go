@@ -210,6 +210,11 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payl
 		s.repair.handleFetch(from, kind.Fetch)
 	case *logpb.Message_Fetched:
 		s.repair.handleFetched(from, kind.Fetched, payload)
+		s.interimCopy.handleFetched(from, kind.Fetched, payload)
+	case *logpb.Message_CopyOffer:
+		s.interimCopy.handleOffer(from, kind.CopyOffer)
+	case *logpb.Message_CopyAccept:
+		s.interimSource.handleAccept(from)
 	}
 	return s
 }

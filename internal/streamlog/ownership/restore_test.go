@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,13 +87,39 @@ func TestBroadcastOutlastsAMetadataOutageThatBeginsDuringASwap(t *testing.T) {
 }
 
 func TestWindowIsRepairedWhileARestoreWaitsForItsOtherHolder(t *testing.T) {
+	for name, loseCopy := range map[string]func(sim *simulation, owner, backup *server){
+		"owner":  func(_ *simulation, owner, _ *server) { owner.killProcess(time.Hour) },
+		"backup": func(_ *simulation, _, backup *server) { backup.killProcess(time.Hour) },
+		"disk":   func(_ *simulation, owner, _ *server) { owner.replaceDisk() },
+		"owner, and a restart of the backup": func(_ *simulation, owner, backup *server) {
+			owner.killProcess(time.Hour)
+			backup.killProcess(time.Second)
+		},
+		"owner, and then the first copy": func(sim *simulation, owner, backup *server) {
+			owner.killProcess(time.Hour)
+			sim.runFor(30 * time.Second)
+			for _, s := range slices.DeleteFunc(sim.listServersWithNumber(1), func(s *server) bool { return s == backup }) {
+				s.killProcess(time.Hour)
+			}
+		},
+	} {
+		sim := startIdleBroadcast(t)
+		sim.isFenced = true
+		loseCopy(sim, sim.listHolders()[0], sim.listHolders()[1])
+		sim.runFor(time.Minute)
+		if actual := len(sim.listServersWithNumber(1)); actual != 2 {
+			t.Errorf("loss of the %s: %d servers store number 1 in the fence, expected 2", name, actual)
+		}
+		sim.requireNoViolation(t)
+	}
+}
+
+func TestRestartOfBothHoldersInAFenceMakesNoThirdCopy(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.isFenced = true
-	sim.listHolders()[0].killProcess(time.Hour)
+	sim.restartHolders(time.Second)
 	sim.runFor(time.Minute)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual := len(sim.listServersWithNumber(1)); actual < 2 {
-			t.Errorf("%d servers store number 1 in the fence, expected 2", actual)
-		}
-	})
+	if actual := len(sim.listServersWithNumber(1)); actual != 2 {
+		t.Errorf("%d servers store number 1, expected 2", actual)
+	}
 }

@@ -60,6 +60,9 @@ type stream struct {
 	recoverer   recoverer
 	window      window
 	repair      repair
+
+	interimSource interimSource
+	interimCopy   interimCopy
 }
 
 // epochState is reset by each new epoch.
@@ -78,6 +81,7 @@ func newStream(node *Node, name string) *stream {
 	s.access, s.requests, s.activity = recordAccess{stream: s}, requestQueue{stream: s}, broadcastActivity{stream: s}
 	s.appender, s.detector, s.window, s.repair = appender{stream: s}, failureDetector{stream: s}, newWindow(s), repair{stream: s}
 	s.coordinator, s.participant, s.recoverer = coordinator{stream: s}, participant{stream: s}, recoverer{stream: s}
+	s.interimSource, s.interimCopy = interimSource{stream: s}, interimCopy{stream: s}
 	return s
 }
 
@@ -98,6 +102,8 @@ func (s *stream) advanceState() {
 	s.appender.recordMaxDuration()
 	s.recoverer.queryWitnesses()
 	s.repair.advanceRepair()
+	s.interimSource.advanceOffers()
+	s.interimCopy.advanceFetches()
 	// Each step above may have requested a read.
 	s.access.advanceRead()
 }
@@ -199,6 +205,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	s.coordinator.enterEpoch(previous)
 	s.recoverer.enterEpoch(previous)
 	s.participant.enterEpoch()
+	s.interimSource.enterEpoch()
 	s.window.enterEpoch(previous)
 	s.repair.outdated, s.access.recheckAt = true, time.Time{}
 	s.activity.restartIdleTimers(previous, previousRole)

@@ -1,0 +1,30 @@
+package streamlog
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestWindowOutlastsTheLossOfOneHolderAfterTheOtherDuringAMetadataOutage(t *testing.T) {
+	const segmentCount = 40
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 6)
+		c.servers[0].publishSegments(t, 0, segmentCount-1)
+		owner, backup := c.getHolders()
+		c.metadata.setDownSince(time.Now())
+		owner.stop()
+		time.Sleep(time.Minute)
+		backup.stop()
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(time.Minute)
+		for _, reader := range slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return s == owner || s == backup }) {
+			for index := range segmentCount {
+				if saved, err := reader.ReadSegment(t.Context(), testStream, uint64(index+1)); err != nil || !bytes.Equal(saved.Body, makeBody("a", index)) {
+					t.Fatalf("read of number %d at %s = %v, expected its segment", index+1, reader.options.Self.ID, err)
+				}
+			}
+		}
+	})
+}
