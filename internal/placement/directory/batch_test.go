@@ -10,7 +10,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -94,11 +93,8 @@ func TestServerAtTheLongestDistanceFromEtcdLearnsThatAStreamIsOffline(t *testing
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Second)
 		f.metadata.barrierDelay.Store(int64(4 * timeouts.PathAllowance))
-		_, _, err := f.servers["east-server-0"].LocateStream(t.Context(), "unknown")
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if !errors.Is(err, cluster.ErrStreamUnknown) {
-				t.Errorf("error = %v, expected ErrStreamUnknown", err)
-			}
-		})
+		if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), "unknown"); !errors.Is(err, cluster.ErrStreamUnknown) {
+			t.Errorf("error = %v, expected ErrStreamUnknown", err)
+		}
 	})
 }

@@ -11,11 +11,13 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// barrierTimeout bounds the wait for etcd to confirm that a stream is offline.
-const barrierTimeout = 1500 * time.Millisecond
+// barrierTimeout bounds the wait for etcd to confirm that a stream is offline. A read at a follower takes up to four round
+// trips, and may first wait for an earlier read. The rest of timeouts.HoldTime is for the server's calls.
+const barrierTimeout = 4*timeouts.PathAllowance + 200*time.Millisecond
 
 // streamObserver applies the watch of stream records.
 type streamObserver struct{ *Service }
