@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,15 +95,40 @@ func TestWitnessOfAJumpDoesNotEndTheNextBroadcast(t *testing.T) {
 	sim.expectEndWithin(t, sim.now, 2*time.Second)
 }
 
-// The servers see the same if the publisher keeps running and none of its uploads reaches them.
-func TestBroadcastThatIsAbandonedAtAFailureEndsAfterItsTimeout(t *testing.T) {
+// The servers see the same whether the publisher has left at the failure, or has uploaded to the failed holders until their return.
+func TestBroadcastThatIsAbandonedAtAFailureEndsOneTimeoutAfterThatFailure(t *testing.T) {
+	const downtime = 8 * time.Second
+	for _, resumes := range []bool{true, false} {
+		sim := startIdleBroadcast(t)
+		sim.restartHolders(downtime)
+		sim.runFor(downtime + 89*time.Second)
+		if resumes {
+			if outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1))); !outcome.Created {
+				t.Errorf("upload 89 s after the failure = %+v, expected a save", outcome)
+			}
+		} else if sim.runFor(10 * time.Second); sim.record.Live {
+			t.Error("the broadcast is live 99 s after the failure, expected its end")
+		}
+		sim.requireNoViolation(t)
+	}
+}
+
+// Only the holders know that the broadcast has long been overdue.
+func TestAbandonedBroadcastEndsInTimeAfterTheLossOfBothHolders(t *testing.T) {
 	sim := startIdleBroadcast(t)
-	sim.restartHolders(8 * time.Second)
-	sim.runFor(95 * time.Second)
-	sim.requireNoViolation(t)
+	sim.runFor(time.Minute)
+	holders := sim.listHolders()
+	sim.restartHolders(time.Hour)
+	for range 45 {
+		sim.listOtherServers(holders...)[0].node.InspectStream(sim.now, streamName)
+		sim.runFor(time.Second)
+	}
+	if sim.requireNoViolation(t); slices.Contains(holders, sim.listHolders()[0]) {
+		t.Fatal("the owner is a lost holder, expected a jump")
+	}
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if sim.record.Live {
-			t.Error("the broadcast is live 95 s after its upload, expected its end")
+			t.Error("the broadcast is live 105 s after its upload, expected its end")
 		}
 	})
 }
