@@ -57,6 +57,8 @@ type identity struct {
 	dataDirectory string
 	// position is metadata.Options.Position.
 	position metadata.Position
+	// congestionControl is peer.Options.CongestionControl.
+	congestionControl string
 	links    []string
 }
 
@@ -119,7 +121,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	if err != nil {
 		return err
 	}
-	peerOptions := peer.Options{Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
+	peerOptions := peer.Options{CongestionControl: own.congestionControl, Self: m.self.ID, Secrets: m.secrets, Listener: peerListener, Dial: m.Dial, TLS: m.peerTLS, Logger: m.Logger}
 	var keyTable []metadata.KeyTableRecord
 	var retainedHistory metadata.RetainedHistory
 	historyPath := filepath.Join(own.dataDirectory, retainedHistoryFileName)
