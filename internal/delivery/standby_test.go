@@ -31,3 +31,20 @@ func TestViewersOfAStreamShareAStandbyUntilTheirNumberGrows(t *testing.T) {
 		}
 	})
 }
+
+func TestEntryServerAsksBeforeItUsesItsReserve(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 1)
+		for !f.servers["a"].isInReserve() {
+			f.takeRoutes()
+			if f.expectSegment(formatJoinURL("a"), 1, ""); len(f.takeRoutes()) > 0 {
+				t.Fatal("a server with the stream and ample capacity has asked a directory node")
+			}
+		}
+		f.setRouteTarget("b")
+		if actual := f.expectStatus(formatJoinURL("a"), http.StatusTemporaryRedirect).Header().Get(api.HeaderRedirectReason); actual != api.RedirectReasonPlacement {
+			t.Errorf("redirect reason = %q, expected %q", actual, api.RedirectReasonPlacement)
+		}
+		f.expectSegment(formatJoinURL("a")+"?hops=1", 1, "")
+	})
+}

@@ -27,7 +27,12 @@ func simulateEvents(t *testing.T, flags baseline.Flags, events string) *report.R
 
 func simulateAccess(t *testing.T, flags baseline.Flags, access workload.Access, events string) *report.Report {
 	t.Helper()
-	file, err := workload.ParseFile([]byte(smallFleet + events))
+	return simulateFile(t, smallFleet+events, flags, Options{Access: access, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
+}
+
+func simulateFile(t *testing.T, text string, flags baseline.Flags, options Options) *report.Report {
+	t.Helper()
+	file, err := workload.ParseFile([]byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,11 +40,10 @@ func simulateAccess(t *testing.T, flags baseline.Flags, access workload.Access, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	policy, err := flags.ResolvePolicy()
-	if err != nil {
+	if options.Policy, err = flags.ResolvePolicy(); err != nil {
 		t.Fatal(err)
 	}
-	result, err := SimulateWorkload(t.Context(), scenario, Options{Policy: policy, Access: access, DirectoryCount: 3, Ramp: 4 * time.Second, Settle: 4 * time.Second})
+	result, err := SimulateWorkload(t.Context(), scenario, options)
 	if err != nil {
 		t.Fatal(err)
 	}
