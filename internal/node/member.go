@@ -59,7 +59,7 @@ type identity struct {
 	position metadata.Position
 	// congestionControl is peer.Options.CongestionControl.
 	congestionControl string
-	links    []string
+	links             []string
 }
 
 // newMember opens the internal listener of a node. It stays open until runServices returns or ctx ends.

@@ -59,7 +59,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 		return err
 	}
 	m, err := newMember(ctx, identity{
-		role: cluster.RoleServer, capacityBps: int64(settings.CapacityMbps * bitsPerMegabit), failureDomain: settings.FailureDomain,
+		role: cluster.RoleServer, congestionControl: settings.CongestionControl, capacityBps: int64(settings.CapacityMbps * bitsPerMegabit), failureDomain: settings.FailureDomain,
 		dataDirectory: settings.DataDir, position: position,
 	}, settings.Node, environment)
 	if err != nil {
