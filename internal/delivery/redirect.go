@@ -93,14 +93,20 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
 	}
+	refusal := s.newRefusal(reason)
+	// After no-capacity a viewer stays here, so only a directory node's answer justifies it. A saturated server may
+	// have missed that answer, and the viewer's handshake elsewhere would prolong a common shortage.
+	if mayRedirect && err != nil && !isSaturated && refusal.Type == api.ProblemNoCapacity && !errors.Is(err, placement.ErrStreamUnconfirmed) {
+		refusal = api.NewProblem(refusal.Status, api.ProblemUnavailable, "%s, and no directory node has answered its lookup", refusal.Detail)
+	}
 	if request.Kind != placement.ViewerNew {
-		return s.newRefusal(reason).WithRetryAfter(service.slots.scheduleRetry())
+		return refusal.WithRetryAfter(service.slots.scheduleRetry())
 	}
 	retryAt := time.Now().Add(cmp.Or(retryAfter, rand.N(maxRetryJitter)))
 	if isSaturated { // A held request costs nothing, and slows a client that ignores the hint.
 		timing.SleepFor(ctx, time.Until(s.getHoldDeadline()))
 	}
-	return s.newRefusal(reason).WithRetryAfter(time.Until(retryAt))
+	return refusal.WithRetryAfter(time.Until(retryAt))
 }
 
 // confirmOffline reports whether the stream has nothing for the viewer of request, whose lookup has returned routeErr.

@@ -26,6 +26,8 @@ type FaultFigures struct {
 	// RepairTime is from the fault until no server reports a segment without a second copy, except
 	// those of later faults. It is 0 if no sample showed one, and infinite if the run ended first.
 	RepairTime report.Milliseconds `json:"repair_ms,omitzero"`
+	// ReturnTime is from the end of a kill until the servers have 95% of the slots that they had before it.
+	ReturnTime report.Milliseconds `json:"viewer_return_ms,omitzero"`
 	Shortage   *ShortageFigures    `json:"shortage,omitempty"`
 	// UnknownStreamCount counts the live streams that the admin snapshot before the fault lacks.
 	UnknownStreamCount int `json:"unknown_stream_count"`
@@ -44,11 +46,32 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
 			RepairTime: m.computeRepairTime(fault.Start), UnknownStreamCount: len(m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End)),
 		})
+		if event.Type == workload.EventKill {
+			figures[len(figures)-1].ReturnTime = m.computeReturnTime(fault)
+		}
 		if event.Type == workload.EventCPULimit {
 			figures[len(figures)-1].Shortage = m.computeShortageFigures(event)
 		}
 	}
 	return figures
+}
+
+// getSampleTime returns the latest time of the samples of second.
+func getSampleTime(second int) time.Duration {
+	return time.Duration(second+1)*time.Second + time.Second/2
+}
+
+func (m *Merger) computeReturnTime(fault Fault) report.Milliseconds {
+	before := int(fault.Start/time.Second) - 2 // The last second whose samples precede the fault.
+	if before < 0 || before >= len(m.sum.Seconds) {
+		return 0
+	}
+	for second := int(fault.End / time.Second); second < len(m.sum.Seconds); second++ {
+		if float64(m.sum.Seconds[second].ViewerCount) >= normalDeliveryShare*float64(m.sum.Seconds[before].ViewerCount) {
+			return report.ConvertDuration(getSampleTime(second) - fault.End)
+		}
+	}
+	return report.Milliseconds(math.Inf(1))
 }
 
 func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
@@ -62,8 +85,7 @@ func (m *Merger) computeRepairTime(faultAt time.Duration) report.Milliseconds {
 		}
 	}
 	for second := int(faultAt / time.Second); second < len(m.sum.Seconds); second++ {
-		// The samples of a second are taken within 500 ms after its end.
-		elapsed := time.Duration(second+1)*time.Second + time.Second/2 - faultAt
+		elapsed := getSampleTime(second) - faultAt
 		switch load := m.sum.Seconds[second]; {
 		case load.UnrepairedCount > 0 && elapsed-load.RepairAge <= latestStart:
 			isRepairing, repairTime = true, report.Milliseconds(math.Inf(1))

@@ -65,9 +65,9 @@ func (o *Outcome) FormatSummary() string {
 			phase.Name, phase.RaidJoin.P99, phase.BackgroundJoin.P99, phase.RefusedJoinCount)
 	}
 	for _, fault := range details.Faults {
-		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; failover %s; repair %v ms; %d streams not in the snapshot",
+		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; 95%% back %v ms; failover %s; repair %v ms; %d streams not in the snapshot",
 			fault.Role, fault.Nodes[:min(len(fault.Nodes), maxPrintedNodes)], len(fault.Nodes), fault.EndSeconds,
-			formatPercentiles(fault.Resume), formatPercentiles(fault.Acknowledgement), fault.RepairTime, fault.UnknownStreamCount)
+			formatPercentiles(fault.Resume), fault.ReturnTime, formatPercentiles(fault.Acknowledgement), fault.RepairTime, fault.UnknownStreamCount)
 		if shortage := fault.Shortage; shortage != nil {
 			printLine("  shortage", "%.0f%% of the CPU time, %.1f%% of the deliveries, %.2f new connections a viewer; deliveries recover in %v ms, joins in %v ms",
 				100*shortage.CPUShare, 100*shortage.DeliveryShare, shortage.ConnectionsPerViewer, shortage.DeliveryRecovery, shortage.JoinRecovery)
