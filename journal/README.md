@@ -18,6 +18,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [checker-review](checker-review.md): Independent review of the checkers and the changed fault tests
 - [client-failover](client-failover.md): Failover in the Go client
 - [cluster-privacy](cluster-privacy.md): Privacy belongs to the cluster
+- [congestion-control](congestion-control.md): Congestion control
 - [corrected-promises](corrected-promises.md): Checking the corrected promises
 - [cpu-admission](cpu-admission.md): CPU admission without memory
 - [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage

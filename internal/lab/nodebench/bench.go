@@ -115,8 +115,10 @@ func (h *hostInput) runScenario(ctx context.Context, name string) ([]*row, error
 		return nil, err
 	}
 	serverCores, clientCores := h.Cores[:selected.coreCount], h.Cores[selected.coreCount:]
-	burstPackets := cmp.Or(int(h.Options.BurstPackets), selected.burstPackets, unlimitedBurstPackets)
-	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask(), strconv.Itoa(burstPackets)); err != nil {
+	if err := runScript(ctx, burstScript, strconv.Itoa(cmp.Or(int(h.Options.BurstPackets), selected.burstPackets))); err != nil {
+		return nil, fmt.Errorf("limit offloaded packets: %w", err)
+	}
+	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask()); err != nil {
 		return nil, fmt.Errorf("steer packets: %w", err)
 	}
 	selected.Address, selected.ServerCores = serverAddress, serverCores

@@ -44,7 +44,7 @@ func newMixScenario(name string, viewerCount int) scenario {
 	for len(streamIndexes) < viewerCount {
 		streamIndexes = append(streamIndexes, streamsByRank[ranks.Uint64()])
 	}
-	return scenario{name: name, coreCount: 4, burstPackets: mixBurstPackets, isMix: true, Spec: load.Spec{
+	return scenario{name: name, coreCount: 6, burstPackets: mixBurstPackets, isMix: true, Spec: load.Spec{
 		TLS: true, Protocol: load.ProtocolLive, PathFormat: "/v1/streams/%s/live", ConnectionCount: viewerCount, StreamCount: mixStreamCount,
 		StreamIndexes: streamIndexes, SegmentBytes: fullSegmentBytes, Interval: segmentDuration, Warmup: mixWarmup,
 	}}

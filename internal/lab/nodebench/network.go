@@ -10,8 +10,6 @@ import (
 const (
 	serverAddress   = "192.0.2.1:8443"
 	clientNamespace = "client"
-	// unlimitedBurstPackets exceeds the 45 packets that fit an offloaded one.
-	unlimitedBurstPackets = 64
 )
 
 // networkScript runs in fresh network and mount namespaces, which become the server's side.
@@ -33,12 +31,17 @@ ip route replace 192.0.2.0/24 dev veth-server congctl "$1"
 ip route replace local 192.0.2.1 dev veth-server table local congctl "$1"
 `
 
-// steeringScript keeps each side's packet processing on its own cores, as a network card does. It also limits the
-// server's offloaded packets, each of which a client acknowledges.
+// steeringScript keeps each side's packet processing on its own cores, as a network card does.
 const steeringScript = `
-ip link set veth-server gso_max_segs "$3"
 echo "$1" > /sys/class/net/veth-server/queues/rx-0/rps_cpus
 ip netns exec client sh -c "echo $2 > /sys/class/net/veth-client/queues/rx-0/rps_cpus"
+`
+
+// burstScript limits the server's offloaded packets to $1 packets, unless that is 0. A client then acknowledges each, as
+// it does when a slower link separates them. Otherwise it acknowledges about once for each of its reads.
+const burstScript = `
+ip link set veth-server gso_max_segs $(($1 ? $1 : 65535))
+ip -n client route replace 192.0.2.0/24 dev veth-client quickack $(($1 > 0))
 `
 
 func runScript(ctx context.Context, script string, arguments ...string) error {
