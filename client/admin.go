@@ -34,6 +34,8 @@ type (
 	StreamStatus = api.StreamStatus
 	// ReplicaStatus describes one replica of a stream.
 	ReplicaStatus = api.ReplicaStatus
+	// RegionPlan describes how one region treats a stream.
+	RegionPlan = api.RegionPlan
 	// StreamSummary describes the audience and the recent uploads of a stream.
 	StreamSummary = api.StreamSummary
 )

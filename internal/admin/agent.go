@@ -41,6 +41,7 @@ const queryVersion = "version"
 type Node interface {
 	GetState() api.NodeState
 	ListWarnings() []string
+	ListSentRates() api.SentRates
 }
 
 // Server is the part of a server that its internal routes expose.
@@ -58,7 +59,7 @@ func NewServerHandler(self cluster.Member, server Server, uploads *health.Tracke
 	getStatus := func(*http.Request) (api.ServerStatus, error) {
 		status := api.ServerStatus{ID: string(self.ID), State: server.GetState(), CapacityBps: self.CapacityBps, ReplicaCount: server.CountReplicas()}
 		status.FailureDomain, status.StartedAt = self.GetFailureDomain(), server.GetStartTime()
-		status.Warnings = server.ListWarnings()
+		status.Warnings, status.SentBps = server.ListWarnings(), server.ListSentRates()
 		return status, readServerMetrics(metrics, &status)
 	}
 	mux := http.NewServeMux()

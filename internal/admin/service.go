@@ -40,6 +40,7 @@ type Directory interface {
 	CountViewers(includesAll bool, names []string) map[string]int
 	GetLocation(stream string) cluster.StreamLocation
 	ListLiveStreams() []string
+	ListLinkWarnings() []string
 	GetLookupCounts() map[string]uint64
 	ListTopStreams(limit int) []api.StreamAudience
 }

@@ -82,6 +82,7 @@ func (s *Service) collectCluster(ctx context.Context) api.ClusterStatus {
 			audiences.AddAudience(audience)
 		}
 	}
+	assessRegionLosses(status.Regions)
 	status.TopStreams = audiences.ListLargest(clusterStreamLimit)
 	report := s.collectStatusStreams(ctx, status)
 	status.Unconfirmed = waitForRecords() != nil
@@ -134,6 +135,7 @@ func (s *Service) pollMembers(ctx context.Context, region string, timeout time.D
 	status.Servers = mapConcurrently(roster.ListMembers(cluster.RoleServer, region),
 		func(member cluster.Member) api.ServerStatus { return s.pollServer(ctx, member) })
 	polls.Wait()
+	sumLinks(roster, &status)
 	return status
 }
 
@@ -180,7 +182,8 @@ func getSilentState(member cluster.Member) api.NodeState {
 func (s *Service) describeSelf() api.DirectoryStatus {
 	lookupCounts := s.options.Directory.GetLookupCounts()
 	status := api.DirectoryStatus{
-		ID: string(s.options.Self.ID), State: s.options.Node.GetState(), Warnings: s.options.Node.ListWarnings(),
+		ID: string(s.options.Self.ID), State: s.options.Node.GetState(), SentBps: s.options.Node.ListSentRates(),
+		Warnings:   append(s.options.Node.ListWarnings(), s.options.Directory.ListLinkWarnings()...),
 		SpillTotal: lookupCounts["spilled"], RefusalTotal: lookupCounts["refused"],
 	}
 	for _, count := range lookupCounts {

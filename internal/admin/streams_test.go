@@ -77,6 +77,8 @@ func (fakeNode) ListWarnings() []string                             { return nil
 func (fakeNode) StartDrainIfReplaceable(context.Context, int) error { return nil }
 func (fakeNode) GetStartTime() time.Time                            { return time.Time{} }
 func (fakeNode) CountReplicas() int                                 { return 0 }
+func (fakeNode) ListLinkWarnings() []string                         { return nil }
+func (fakeNode) ListSentRates() api.SentRates                       { return nil }
 func (fakeNode) GetLookupCounts() map[string]uint64                 { return nil }
 func (fakeNode) GetLocation(stream string) cluster.StreamLocation {
 	return cluster.StreamLocation{Live: stream != offlineStream, Owner: "node-14"}

@@ -56,6 +56,9 @@ type RegionStatus struct {
 	Directories []DirectoryStatus `json:"directories"`
 	// Ingresses are those of the directory nodes' setting ingress-urls, in its order.
 	Ingresses []IngressStatus `json:"ingresses,omitempty"`
+	// Links are those from this region, ascending by their other region.
+	Links []LinkStatus `json:"links,omitempty"`
+	Loss  RegionLoss   `json:"loss"`
 }
 
 // ServerStatus is the body of RouteServerStatus and RouteDrainServer. The values of a server that
@@ -85,6 +88,8 @@ type ServerStatus struct {
 	DeliveryTotal   uint64  `json:"delivery_total"`
 	// InitialWindow is TCP's initial congestion window in packets, or 0 if it is unknown.
 	InitialWindow int `json:"initial_window"`
+	// SentBps is absent in a ClusterStatus, whose RegionStatus.Links have the sums.
+	SentBps SentRates `json:"sent_bps,omitempty"`
 	// Warnings name what an operator should correct.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -97,6 +102,8 @@ type DirectoryStatus struct {
 	SpillTotal   uint64    `json:"spill_total"`
 	RefusalTotal uint64    `json:"refusal_total"`
 	Warnings     []string  `json:"warnings,omitempty"`
+	// SentBps is as in a ServerStatus.
+	SentBps SentRates `json:"sent_bps,omitempty"`
 }
 
 // StreamAudience is the size of one stream. ReplicaCount includes its owner and its backup.

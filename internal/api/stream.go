@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // Routes of the admin API that concern one stream.
 const (
 	RouteRotateKey    = "POST /v1/admin/streams/{stream}/key"
@@ -20,7 +22,9 @@ type StreamStatus struct {
 	Live   bool   `json:"live"`
 	// Replicas includes the owner and the backup only while they have viewers.
 	Replicas []ReplicaStatus `json:"replicas"`
-	// UnreachableRegions are missing from Replicas.
+	// Regions are ascending by name.
+	Regions []RegionPlan `json:"regions,omitempty"`
+	// UnreachableRegions are missing from Replicas and Regions.
 	UnreachableRegions []string `json:"unreachable_regions,omitempty"`
 	// Unconfirmed is true if etcd has not confirmed Epoch, Owner, Backup and Live, which are then the last known values.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
@@ -36,4 +40,25 @@ type ReplicaStatus struct {
 	Depth    int    `json:"depth"`
 	Current  bool   `json:"current"`
 	Draining bool   `json:"draining"`
+	// SourceRegion is the region of Source. Late is true if segments from another region have waited on their path.
+	SourceRegion string `json:"source_region,omitempty"`
+	Late         bool   `json:"late,omitempty"`
+	// Reason states why the replica was started, and StartedAt when, by its server's clock.
+	Reason    string    `json:"reason"`
+	StartedAt time.Time `json:"started_at"`
+}
+
+// RegionPlan is how a directory node of one region treats a stream.
+type RegionPlan struct {
+	Region      string `json:"name"`
+	ViewerCount int    `json:"viewer_count"`
+	// ReplicaCount includes the origins. ReplicaTarget is the count that the audience and its trend justify.
+	ReplicaCount  int `json:"replica_count"`
+	ReplicaTarget int `json:"replica_target"`
+	// Surging is true while entry servers host the stream instead of redirecting.
+	Surging bool `json:"surging"`
+	// JoinTarget, in JoinRegion, is where the node would redirect a new viewer now. It is absent for a refusal.
+	JoinTarget        string `json:"join_target,omitempty"`
+	JoinRegion        string `json:"join_region,omitempty"`
+	JoinStartsReplica bool   `json:"join_starts_replica"`
 }

@@ -31,6 +31,7 @@ type member struct {
 	metadata *metadata.Client
 	network  *peer.Network
 	uploads  *health.Tracker
+	traffic  *trafficMeter
 
 	connections *httpserver.ConnectionTable
 	cpuQueue    *cpu.Queue
@@ -146,6 +147,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	}
 	peerOptions.Roster = m.metadata
 	m.network = peer.NewNetwork(peerOptions)
+	m.startTrafficMeter()
 	m.registerMetrics()
 	m.registerCertificateMetrics(m.Metrics)
 	return nil

@@ -114,7 +114,7 @@ func (p *regionPolicy) addPrefetchCredits(count int) {
 // streams: a viewer that does arrive starts the replica itself.
 func (l *lookup) startReplica(server *serverState) []Command {
 	stream := l.stream
-	if stream.demand.weight.Load() < minFollowedWeight && stream.demand.replicaTarget.Load() == 0 ||
+	if l.isPreview || stream.demand.weight.Load() < minFollowedWeight && stream.demand.replicaTarget.Load() == 0 ||
 		l.policy.prefetchCredits.Load() <= 0 && stream.demand.replicaTarget.Load() <= 1 {
 		return nil
 	}

@@ -31,16 +31,25 @@ type lookup struct {
 	mode     estimateMode
 	// repeated is true if this node has recently routed the same token.
 	repeated bool
+	// isPreview is true if no viewer follows, so the lookup starts no replica.
+	isPreview bool
 }
 
-func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision {
+// newLookup returns a lookup whose location is nil if SetStream has not recorded the stream.
+func (p *regionPolicy) newLookup(now time.Time, random *rand.Rand, request RouteRequest) lookup {
 	l := lookup{RouteRequest: request, policy: p, now: p.convertTime(now), random: random, topology: p.topology.Load()}
 	if l.stream = p.findStream(request.Stream); l.stream != nil {
 		l.location = l.stream.location.Load()
 	}
-	var decision Decision
 	if l.location != nil {
 		l.mode = estimateMode{kind: request.Kind, bitrateBps: l.location.BitrateBps}
+	}
+	return l
+}
+
+func (p *regionPolicy) RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision {
+	var decision Decision
+	if l := p.newLookup(now, random, request); l.location != nil {
 		decision = l.chooseTarget()
 	}
 	if decision.Target == "" {

@@ -36,7 +36,8 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(request.Context(), listReplicasTimeout)
 	defer cancel()
-	regions := s.options.Metadata.GetRoster().ListRegions()
+	roster := s.options.Metadata.GetRoster()
+	regions := roster.ListRegions()
 	responses := make([]*directorypb.ListResponse, len(regions))
 	for index, region := range regions {
 		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, region, stream) })
@@ -52,6 +53,8 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	for index, response := range responses {
 		if response == nil {
 			status.UnreachableRegions = append(status.UnreachableRegions, regions[index])
+		} else if response.Plan != nil {
+			status.Regions = append(status.Regions, describePlan(roster, regions[index], response))
 		}
 		for id, message := range response.GetReplicas() {
 			server, replica := cluster.NodeID(id), wire.DecodeReplica(message)
@@ -59,6 +62,8 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 				status.Replicas = append(status.Replicas, api.ReplicaStatus{
 					Server: id, Region: regions[index], ViewerCount: replica.ViewerCount,
 					Source: string(replica.Source), Depth: replica.Depth, Current: replica.Current, Draining: replica.Draining,
+					SourceRegion: roster.GetRegion(replica.Source), Late: replica.IsLate,
+					Reason: string(replica.Reason), StartedAt: time.UnixMilli(replica.StartedAtMillis).UTC(),
 				})
 			}
 		}

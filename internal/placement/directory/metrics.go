@@ -55,6 +55,9 @@ func newMetrics(service *Service) *metrics {
 		defer service.mutex.Unlock()
 		return float64(service.countReportingServers(time.Now()))
 	})
+	if service.options.Metrics != nil {
+		service.options.Metrics.MustRegister(newLinkCollector(service))
+	}
 	return m
 }
 

@@ -36,6 +36,7 @@ func (s *Service) listOwnReplicas(stream string) *directorypb.ListResponse {
 	response := &directorypb.ListResponse{Replicas: make(map[string]*directorypb.ReplicaReport)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	response.Plan = s.explainStream(stream)
 	for server, current := range s.sessions {
 		if replica, found := current.replicas[stream]; found {
 			response.Replicas[string(server)] = wire.EncodeReplica(replica)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -10,4 +11,8 @@ import (
 type Conn struct {
 	net.Conn
 	Peer cluster.NodeID
+
+	network   *Network
+	protocol  string
+	sentBytes atomic.Pointer[atomic.Uint64]
 }

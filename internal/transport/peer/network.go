@@ -48,6 +48,7 @@ type Network struct {
 	options       Options
 	handshakeKeys [][]byte
 	rejectionLog  rate.Sometimes
+	traffic       trafficTable
 
 	mu        sync.Mutex // Guards the fields below.
 	listeners map[string]*protocolListener
@@ -93,7 +94,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 		connection.Close()
 		return nil, fmt.Errorf("handshake with node %q: %w", to, err)
 	}
-	return &Conn{Conn: secured, Peer: to}, nil
+	return &Conn{Conn: secured, Peer: to, network: n, protocol: protocol}, nil
 }
 
 // Listen returns the listener of protocol. Its connections have type *Conn.
@@ -144,7 +145,7 @@ func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 		return
 	}
 	if err == nil {
-		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from})
+		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from, network: n, protocol: received.protocol})
 	}
 	if err != nil {
 		connection.Close()

@@ -6,7 +6,9 @@
  *   failover_total: number, lag_seconds_total: number, delivery_total: number, warnings?: string[]}} ServerStatus
  * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number, warnings?: string[]}} DirectoryStatus
  * @typedef {{id: string, state: string, broadcast_count: number, warnings?: string[]}} IngressStatus
- * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[], ingresses?: IngressStatus[]}} RegionStatus
+ * @typedef {{to_region: string, sent_bps: Record<string, number>, capacity_bps: number}} LinkStatus
+ * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[], ingresses?: IngressStatus[], links?: LinkStatus[],
+ *   loss?: {displaced_bps: number, spare_bps: number, covered: boolean}}} RegionStatus
  * @typedef {{stream: string, viewer_count: number, replica_count: number, live?: boolean}} StreamAudience
  * @typedef {{name: string, dropped_upload_count: number, rejected_upload_count: number}} StreamCondition
  * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[], live_stream_count: number,

@@ -9,11 +9,16 @@ const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const MIN_CHART_MILLISECONDS = 30 * 1000;
 /** Without a filter, the other servers of a region show only their load bars. */
 const MAX_LABELLED_SERVERS = 12;
+const TRAFFIC_CLASSES = ["save", "copy", "repair", "forward", "control"];
+const RATE_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 
 /** @param {number} value */
 const formatCount = (value) => COUNT_FORMAT.format(value);
 /** @param {number} share */
 const formatShare = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
+
+/** @param {number} rateBps */
+const formatMegabits = (rateBps) => RATE_FORMAT.format(rateBps / 1e6);
 
 /**
  * @param {number} count
@@ -159,12 +164,35 @@ function formatServerCounts(server) {
 }
 
 /**
+ * Returns one row for each direction of each link, the busiest first.
+ * @param {RegionStatus[]} regions
+ */
+export function createLinkRows(regions) {
+  const links = regions.flatMap(({ name, links = [] }) => links.map((link) => ({ name, link, totalBps: sumValues(Object.values(link.sent_bps), (rate) => rate) })));
+  return links.sort((first, second) => second.totalBps - first.totalBps).map(({ name, link, totalBps }) => createElement("tr", "",
+    createElement("td", "", `${name} to ${link.to_region}`),
+    ...TRAFFIC_CLASSES.map((trafficClass) => createElement("td", "", formatMegabits(link.sent_bps[trafficClass] ?? 0))),
+    link.capacity_bps === 0
+      ? createElement("td", "detail", "no limit")
+      : createElement("td", totalBps > link.capacity_bps ? "problem" : "", `${formatShare(totalBps / link.capacity_bps)} of ${formatMegabits(link.capacity_bps)}`)));
+}
+
+/** @param {NonNullable<RegionStatus["loss"]>} loss */
+function createLossSummary({ displaced_bps: displacedBps, spare_bps: spareBps, covered }) {
+  const reason = !covered && displacedBps <= spareBps
+    ? "no two failure domains would remain"
+    : `it needs ${formatMegabits(displacedBps)} Mbit/s, and the others have ${formatMegabits(spareBps)} spare`;
+  return createElement("p", `detail ${covered ? "" : "problem"}`, `The fleet ${covered ? "could" : "could not"} lose this region: ${reason}`);
+}
+
+/**
  * @param {RegionStatus} region
  * @param {StreamStatus | undefined} placement
  * @param {string} filter A part of the ID, state or role of the servers to show.
  * @param {string} selectedServer The ID of the server whose counts are shown.
+ * @param {boolean} hasOtherRegion
  */
-export function createRegion(region, placement, filter, selectedServer) {
+export function createRegion(region, placement, filter, selectedServer, hasOtherRegion) {
   const { servers, directories, ingresses = [] } = region;
   const matches = servers.map((server) => describeServer(server, placement)).filter(({ server, role }) => `${server.id} ${server.state} ${role}`.toLowerCase().includes(filter));
   if (matches.length > MAX_LABELLED_SERVERS) {
@@ -181,6 +209,7 @@ export function createRegion(region, placement, filter, selectedServer) {
     createElement("div", "servers compact", ...matches.map(createServer)),
     ...servers.filter(({ id }) => id === selectedServer).map((server) => createElement("p", "server-counts", formatServerCounts(server))),
     createElement("p", "detail", `${directories.length - missing.length} of ${directories.length} directory nodes up`),
+    ...(region.loss && hasOtherRegion ? [createLossSummary(region.loss)] : []),
     ...(ingresses.length > 0 ? [createElement("p", "detail", ingressSummary)] : []),
     ...missing.map((node) => createElement("p", "detail problem", `${node.id} is ${node.state}`)));
 }

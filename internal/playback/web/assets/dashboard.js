@@ -1,7 +1,7 @@
 // Polls the admin API once a second and shows the result.
 
 import { ClusterHistory } from "./dashboard-history.js";
-import { createRegion, createStreamChart, createStreamRows, createTotals } from "./dashboard-view.js";
+import { createLinkRows, createRegion, createStreamChart, createStreamRows, createTotals } from "./dashboard-view.js";
 import { listWarnings } from "./dashboard-warnings.js";
 
 /** @import {ClusterStatus, StreamStatus} from "./dashboard-history.js" */
@@ -138,7 +138,9 @@ class Dashboard {
     getElement("#legend").textContent = `Bars show reserved egress. ${stream && `Outlined servers hold ${stream}, with their role and their viewers of it.`}`;
     const focusedServer = document.activeElement?.closest("button")?.dataset.server ?? "";
     const filter = this.#filterInput.value.trim().toLowerCase();
-    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement, filter, this.#selectedServer)));
+    getElement("#regions").replaceChildren(...status.regions.map((region) => createRegion(region, placement, filter, this.#selectedServer, status.regions.length > 1)));
+    getElement("#link-rows").replaceChildren(...createLinkRows(status.regions));
+    getElement("#links").hidden = status.regions.length < 2;
     getElement(`[data-server="${CSS.escape(focusedServer)}"]`)?.focus({ preventScroll: true });
     getElement("#notice").textContent = "";
     getElement("main").classList.remove("outdated");
