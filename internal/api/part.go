@@ -1,5 +1,12 @@
 package api
 
+import (
+	"net/http"
+	"strconv"
+
+	"bitlark.example/bitlark/internal/segment"
+)
+
 // Route patterns of parts.
 //
 // A publisher may send up to MaxPartsInFlight parts concurrently. The owner saves each after its predecessor: the
@@ -25,3 +32,14 @@ const MaxPartsInFlight = 16
 
 // ProblemPredecessorMissing is the 409 of a part that is not saved, because its predecessor has not arrived in time.
 const ProblemPredecessorMissing ProblemType = "urn:bitlark:predecessor-missing"
+
+// SetPartHeaders sets the headers that describe part, of the segment info, in a 200 response.
+func SetPartHeaders(header http.Header, info segment.Info, part segment.PartInfo) {
+	info.Digest = part.Digest
+	SetSegmentHeaders(header, info)
+	header.Set(HeaderPart, strconv.Itoa(part.Index))
+	header.Set(HeaderDuration, strconv.FormatFloat(part.Duration.Seconds(), 'f', -1, 64))
+	header.Set(HeaderIndependent, strconv.FormatBool(part.IsIndependent))
+	header.Set(HeaderLastPart, strconv.FormatBool(part.IsLast))
+	header.Add("Access-Control-Expose-Headers", HeaderPart+", "+HeaderDuration+", "+HeaderIndependent+", "+HeaderLastPart)
+}

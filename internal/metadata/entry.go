@@ -39,8 +39,7 @@ type PartRecord struct {
 
 // OpenSegment is what any owner needs to continue and close a segment without its earlier entries. It is read-only.
 type OpenSegment struct {
-	// HashState is the binary form of the SHA-256 state after the saved parts.
-	HashState []byte
+	Hash segment.HashState
 	// PreviousSize and PreviousDuration are those of the broadcast's previous segment, or 0.
 	PreviousSize     int           `json:",omitempty"`
 	PreviousDuration time.Duration `json:",omitempty"`
@@ -107,7 +106,7 @@ func (r SegmentRecord) GetBodyDuration() (duration time.Duration) {
 // SplitBody returns the parts in body, the entry's own. They share its bytes.
 func (r SegmentRecord) SplitBody(body []byte, savedAt time.Time) (parts []*segment.Part) {
 	info := r.Info
-	info.Duration, info.Size, info.Digest, info.PartCount = 0, 0, segment.Digest{}, 0
+	info.Duration, info.Size, info.Digest, info.Checksum, info.PartCount = 0, 0, segment.Digest{}, 0, 0
 	for _, part := range r.ListParts() {
 		parts = append(parts, &segment.Part{PartInfo: part.PartInfo, Segment: info, SavedAt: savedAt, Body: body[:part.Size:part.Size]})
 		body = body[part.Size:]
@@ -156,3 +155,16 @@ func (r EpochRange) GetFirstNumber() uint64 { return r.First - r.FirstOffset }
 
 // GetLastNumber returns the number of the segment at Last. That is an upper bound in an unresolved range.
 func (r EpochRange) GetLastNumber() uint64 { return r.Last - r.LastOffset }
+
+// GetReservedRange returns the positions that r.Epoch may assign.
+func (r StreamRecord) GetReservedRange() EpochRange {
+	return EpochRange{Epoch: r.Epoch, First: r.GetFirstPosition(), FirstOffset: r.PositionOffset, Last: r.Ceiling}
+}
+
+// GetLastWholeNumber bounds the segments that r closes. It is below GetFirstNumber if r closes none.
+func (r EpochRange) GetLastWholeNumber() uint64 {
+	if r.EndsOpen {
+		return r.GetLastNumber() - 1
+	}
+	return r.GetLastNumber()
+}

@@ -2,8 +2,11 @@ package segment
 
 import "time"
 
-// MaxPartCount bounds the parts of one segment.
-const MaxPartCount = 1024
+// Limits of one segment.
+const (
+	MaxPartCount = 1024
+	MaxDuration  = time.Minute
+)
 
 // PartInfo describes a part. It is the same on every server.
 type PartInfo struct {

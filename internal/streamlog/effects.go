@@ -67,12 +67,13 @@ func (e effects) SendStored(to cluster.NodeID, message *logpb.Message, key segme
 	s.tasks.Go(func() {
 		defer s.storedSends.Release(1)
 		if fetched := message.GetFetched(); fetched != nil {
-			if s.options.Egress.AcquireGrant(s.lifetime, egress.ClassRepair, int(fetched.Segment.Size), time.Now().Add(repairGrantTimeout)) != nil {
+			size := logpb.DecodeSegment(fetched.Segment).GetBodySize()
+			if s.options.Egress.AcquireGrant(s.lifetime, egress.ClassRepair, size, time.Now().Add(repairGrantTimeout)) != nil {
 				fetched.Segment, fetched.Busy = nil, true
 				s.sendMessage(to, message, nil)
 				return
 			}
-			s.metrics.repairBytes.Add(float64(fetched.Segment.Size))
+			s.metrics.repairBytes.Add(float64(size))
 		}
 		body, isReadable := s.readBody(s.lifetime, key)
 		if fetched, report := message.GetFetched(), message.GetTailReport(); !isReadable {

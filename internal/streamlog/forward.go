@@ -83,7 +83,7 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	route := s.getKnownRoute(request.Stream)
-	if route.GetOwner() == "" && (request.End || request.Index > 0) {
+	if route.GetOwner() == "" && (request.End || request.Index > 0 || request.Part.GetIndex() > 0) {
 		route = s.locateRoute(ctx, request.Stream)
 	}
 	for {

@@ -192,7 +192,11 @@ type fakeOrigin struct {
 	mu     sync.Mutex
 	newest segment.Info
 	proof  segment.Proof
+	// partCount counts the published parts.
+	partCount atomic.Int64
 }
+
+func (o *fakeOrigin) PublishPart(cluster.StreamLocation, *segment.Part) { o.partCount.Add(1) }
 
 func (o *fakeOrigin) PublishSegment(_ cluster.StreamLocation, saved *segment.Segment) {
 	o.mu.Lock()

@@ -66,6 +66,11 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		},
 		Respond: func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
+	if part := request.Part; part != nil {
+		queued.Part = &PartUpload{Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
+	} else {
+		queued.Checksum = segment.ComputeChecksum(queued.Body, queued.Digest)
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -81,19 +86,8 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
 			return nil, err
 		}
-		if outcome.Created {
-			saved := metadata.SegmentRecord{BroadcastID: queued.BroadcastID, Index: queued.Index}
-			if request.Run != nil {
-				saved.BroadcastID = outcome.Record.Run.BroadcastID
-			}
-			saved.Info = segment.Info{Number: outcome.Number, Size: len(queued.Body), Duration: queued.Duration}
-			// A restore may have lost the record of a broadcast that continues at its floor.
-			floor := s.options.Metadata.GetPosition().Generation.NumberFloor
-			if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
-				s.options.Uploads.RecordBroadcastStart(request.Stream, saved)
-			}
-			s.options.Uploads.RecordSave(request.Stream, saved, outcome.Record.Tail, queued.UnusedIndexCount)
-			s.options.Uploads.RecordMedia(request.Stream, queued.Body, queued.Duration)
+		if outcome.Created && (queued.Part == nil || queued.Part.IsLast) {
+			s.recordSegment(queued, outcome)
 		}
 		return &logpb.SubmitResponse{
 			Route:      logpb.EncodeRoute(outcome.Record),
@@ -106,6 +100,27 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		return nil, ctx.Err()
 	case <-s.lifetime.Done():
 		return nil, errStopped
+	}
+}
+
+// recordSegment reports to the stream's health that upload has completed its segment.
+func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outcome) {
+	if whole := outcome.Whole; whole != nil {
+		upload.Body, upload.Duration = whole.Body, whole.Duration
+	}
+	saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: upload.Index}
+	if upload.Run.Name != 0 {
+		saved.BroadcastID = outcome.Record.Run.BroadcastID
+	}
+	saved.Info = segment.Info{Number: outcome.Number, Size: len(upload.Body), Duration: upload.Duration}
+	// A restore may have lost the record of a broadcast that continues at its floor.
+	floor := s.options.Metadata.GetPosition().Generation.NumberFloor
+	if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
+		s.options.Uploads.RecordBroadcastStart(upload.Stream, saved)
+	}
+	s.options.Uploads.RecordSave(upload.Stream, saved, outcome.Record.Tail, upload.UnusedIndexCount)
+	if upload.Part == nil || outcome.Whole != nil {
+		s.options.Uploads.RecordMedia(upload.Stream, upload.Body, upload.Duration)
 	}
 }
 
@@ -163,22 +178,36 @@ func (s *Service) lookUpSegment(request *logpb.ReadRequest) *logpb.ReadResponse 
 	}
 	response := &logpb.ReadResponse{}
 	s.useNode(func(node *ownership.Node, now time.Time) {
-		response = node.LookUpSegment(now, request.Stream, request.Number)
+		response = node.LookUpTarget(now, request.Stream, getTarget(request))
 	})
 	return response
 }
 
-// attachBody reads the segment that response describes, if any. An unreadable one becomes unknown.
+// attachBody reads the entries that response describes, if any. An unreadable one makes it unknown.
 func (s *Service) attachBody(ctx context.Context, request *logpb.ReadRequest, response *logpb.ReadResponse) *logpb.ReadResponse {
 	if response.Segment == nil {
 		return response
 	}
-	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: request.Stream, Epoch: response.Segment.Epoch, Number: request.Number})
-	if !isReadable {
-		return &logpb.ReadResponse{Route: response.Route}
+	entries := response.ListEntries()
+	if len(entries) > 1 {
+		response.Body = make([]byte, 0, response.Segment.Size)
 	}
-	response.Body = body
+	for _, stored := range entries {
+		body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: request.Stream, Epoch: stored.Epoch, Number: stored.GetPosition()})
+		switch {
+		case !isReadable:
+			return &logpb.ReadResponse{Route: response.Route}
+		case len(entries) == 1:
+			response.Body = body
+		default:
+			response.Body = append(response.Body, body...)
+		}
+	}
 	return response
+}
+
+func getTarget(request *logpb.ReadRequest) ownership.Target {
+	return ownership.Target{Number: request.Number, PartIndex: int(request.GetPartIndex()), IsPart: request.PartIndex != nil}
 }
 
 // holderServer serves localHolder to other servers.
@@ -217,7 +246,11 @@ func getGrantDeadline(ctx context.Context) time.Time {
 func (h holderServer) ReadSegment(ctx context.Context, request *logpb.ReadRequest) (*logpb.ReadResponse, error) {
 	s := h.service
 	response := s.lookUpSegment(request)
-	switch size := int(response.Segment.GetSize()); {
+	size := 0
+	for _, stored := range response.ListEntries() {
+		size += stored.GetBodySize()
+	}
+	switch {
 	case size == 0:
 	case s.options.MayBeTakenDown != nil && s.options.MayBeTakenDown(request.Number): // A caller with an empty disk awaits no former server.
 		return nil, fmt.Errorf("server %s is recovering, and cannot tell whether segment %d of stream %q is taken down", s.options.Self.ID, request.Number, request.Stream)

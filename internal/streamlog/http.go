@@ -33,12 +33,15 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 			}
 		})
 	}
-	addRoute(api.RouteUpload, access.ClassPublisher, func(writer http.ResponseWriter, request *http.Request) error {
-		return s.serveUpload(writer, request, bodies)
-	})
+	for _, route := range []string{api.RouteUpload, api.RouteUploadPart} {
+		addRoute(route, access.ClassPublisher, func(writer http.ResponseWriter, request *http.Request) error {
+			return s.serveUpload(writer, request, bodies)
+		})
+	}
 	addRoute(api.RouteOpenBroadcast, access.ClassPublisher, s.serveOpenBroadcast)
 	addRoute(api.RouteEndBroadcast, access.ClassPublisher, s.serveEndBroadcast)
 	addRoute(api.RouteSegment, access.ClassViewer, s.serveSegment)
+	addRoute(api.RoutePart, access.ClassViewer, s.serveSegment)
 }
 
 func (s *Service) serveUpload(writer http.ResponseWriter, request *http.Request, bodies *requestbody.Reader) error {
@@ -80,8 +83,40 @@ func parseUpload(request *http.Request) (Upload, error) {
 		}
 		upload.Duration = time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
 	}
+	if upload.Part, err = parsePart(request); err != nil {
+		return Upload{}, err
+	}
 	upload.BitrateBps, err = ParseBitrate(request.Header)
 	return upload, err
+}
+
+// parsePart returns nil for the upload of a whole segment.
+func parsePart(request *http.Request) (*PartUpload, error) {
+	index, err := parsePartIndex(request)
+	if index == nil {
+		return nil, err
+	}
+	part := &PartUpload{Index: int(*index)}
+	for name, flag := range map[string]*bool{api.HeaderIndependent: &part.IsIndependent, api.HeaderLastPart: &part.IsLast, api.HeaderDiscontinuity: &part.Discontinuity} {
+		text := request.Header.Get(name)
+		if *flag = text == "true"; !*flag && text != "" && text != "false" {
+			return nil, api.NewInvalidRequest("%s is %.40q, expected true or false", name, text)
+		}
+	}
+	return part, nil
+}
+
+// parsePartIndex returns nil for a route without a part.
+func parsePartIndex(request *http.Request) (*uint32, error) {
+	text := request.PathValue("part")
+	if text == "" {
+		return nil, nil
+	}
+	index, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || index >= segment.MaxPartCount {
+		return nil, api.NewInvalidRequest("part is %.40q, expected an integer from 0 to %d", text, segment.MaxPartCount-1)
+	}
+	return new(uint32(index)), nil
 }
 
 func parsePathNumber(request *http.Request, name string) (uint64, error) {
@@ -124,6 +159,12 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
+	read, key := &logpb.ReadRequest{Stream: stream, Number: number, LowPriority: true}, segmentKey{stream: stream, number: number}
+	if read.PartIndex, err = parsePartIndex(request); err != nil {
+		return err
+	} else if read.PartIndex != nil {
+		key.part = uint64(*read.PartIndex) + 1
+	}
 	if s.isTakenDown(stream, number) {
 		return api.ConvertReadError(segment.ErrExpired, number)
 	}
@@ -131,10 +172,10 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	request = httpserver.AllowHalfClose(request)
 	ctx, cancel := context.WithDeadline(request.Context(), deadline)
 	defer cancel()
-	finishSearch := s.startHolderSearch(ctx, stream, number)
+	finishSearch := s.startHolderSearch(ctx, read)
 	address := admission.GetAddressKey(s.options.GetClientAddress(request))
-	err = s.windowFetches.useSegment(ctx, segmentKey{stream, number}, address, func(ctx context.Context) (*segment.Segment, error) {
-		return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Number: number, LowPriority: true})
+	err = s.windowFetches.useSegment(ctx, key, address, func(ctx context.Context) (*segment.Segment, error) {
+		return s.readSegment(ctx, read)
 	}, func(retained context.Context, saved *segment.Segment) error {
 		finishSearch()
 		s.requestLease(ctx, stream)
@@ -154,7 +195,11 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 // writeSegment returns an error only if it has not begun the response.
 func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
 	header := writer.Header()
-	api.SetSegmentHeaders(header, saved.Info)
+	if request.PathValue("part") == "" {
+		api.SetSegmentHeaders(header, saved.Info)
+	} else {
+		api.SetPartHeaders(header, saved.Info, saved.Parts[0])
+	}
 	cacheScope := "public"
 	if request.URL.Query().Get(api.QuerySignature) != "" { // Every request for a private stream has one.
 		cacheScope = "private"
@@ -168,7 +213,7 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 		}
 		return nil // Any other error means that the response has begun and the client has left or is evicted.
 	}
-	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest} {
+	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest, api.HeaderPart} {
 		header.Del(name)
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server's link is busy with live deliveries")

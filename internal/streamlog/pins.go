@@ -46,7 +46,7 @@ func (r *FetchReporter) ReportFetch(stream string, number uint64, result error) 
 	if result == nil || errors.Is(result, context.Canceled) || isProblem && problem.Status < http.StatusInternalServerError {
 		return
 	}
-	key := segmentKey{strings.Clone(stream), number} // The name may be a part of a reused request.
+	key := segmentKey{stream: strings.Clone(stream), number: number} // The name may be a part of a reused request.
 	if _, isPending := r.pendingKeys.LoadOrStore(key, nil); isPending {
 		return
 	}

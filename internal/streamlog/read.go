@@ -36,6 +36,36 @@ func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64)
 	return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Number: number})
 }
 
+// ReadPart is ReadSegment for one part. A segment that was uploaded whole is its own part 0.
+func (s *Service) ReadPart(ctx context.Context, stream string, number uint64, index int) (*segment.Part, error) {
+	if s.isTakenDown(stream, number) || index < 0 || index >= segment.MaxPartCount {
+		return nil, segment.ErrExpired
+	}
+	read, err := s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Number: number, PartIndex: new(uint32(index))})
+	if err != nil {
+		return nil, err
+	}
+	return &segment.Part{PartInfo: read.Parts[0], Segment: read.Info, SavedAt: read.SavedAt, Body: read.Body}, nil
+}
+
+// decodeStored returns the target of request. For a part, the result has only that part, and the Info of segment.Part.Segment.
+func decodeStored(request *logpb.ReadRequest, response *logpb.ReadResponse, savedAt time.Time) *segment.Segment {
+	entries := response.ListEntries()
+	newest := entries[len(entries)-1]
+	if request.PartIndex != nil {
+		parts := newest.SplitBody(response.Body, savedAt)
+		part := parts[int(*request.PartIndex)-parts[0].Index]
+		return &segment.Segment{Info: part.Segment, SavedAt: savedAt, Body: part.Body, Parts: []segment.PartInfo{part.PartInfo}}
+	}
+	whole := &segment.Segment{Info: newest.Info, SavedAt: savedAt, Body: response.Body}
+	for _, stored := range entries {
+		for _, part := range stored.Parts {
+			whole.Parts = append(whole.Parts, part.PartInfo)
+		}
+	}
+	return whole
+}
+
 // IsSegmentStored reports whether ReadSegment finds the segment on this server.
 func (s *Service) IsSegmentStored(stream string, number uint64) bool {
 	return s.lookUpSegment(&logpb.ReadRequest{Stream: stream, Number: number}).Segment != nil
@@ -97,8 +127,7 @@ func (s *Service) readSegment(ctx context.Context, request *logpb.ReadRequest) (
 		}
 		switch response := answer.response; response.GetStatus() {
 		case logpb.ReadStatus_READ_STATUS_STORED:
-			savedAt := answer.askedAt.Add(-time.Duration(response.AgeNanos))
-			return &segment.Segment{Info: logpb.DecodeSegment(response.Segment).Info, SavedAt: savedAt, Body: response.Body}, nil
+			return decodeStored(request, response, answer.askedAt.Add(-time.Duration(response.AgeNanos))), nil
 		case logpb.ReadStatus_READ_STATUS_EXPIRED:
 			return nil, segment.ErrExpired
 		case logpb.ReadStatus_READ_STATUS_ABOVE_TAIL:
@@ -131,7 +160,7 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *log
 		return answer
 	}
 	record, err := s.lookUpRecord(ctx, request.Stream)
-	mayBeInterimCopy := isRetry && err == nil && ownership.ClassifyNumber(record, request.Number) == nil
+	mayBeInterimCopy := isRetry && err == nil && ownership.ClassifyTarget(record, getTarget(request)) == nil
 	if mayBeRetained || mayBeInterimCopy || errors.Is(err, metadata.ErrHistoryLost) {
 		if answer.response = s.readByHints(ctx, request); answer.response != nil {
 			return answer
@@ -142,7 +171,7 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *log
 		return answer
 	}
 	if !mayBeRetained {
-		answer.classification = ownership.ClassifyNumber(record, request.Number)
+		answer.classification = ownership.ClassifyTarget(record, getTarget(request))
 	}
 	if answer.classification == nil && isRetry {
 		s.inspectStream(request.Stream)

@@ -12,13 +12,14 @@ import (
 // startHolderSearch looks for a holder that has the whole window, if a fetch still runs after half of
 // readTimeout. A long segment may need longer than that between two servers, at every attempt.
 // finishSearch ends the search, and returns the public URL of the nearest such holder, or "".
-func (s *Service) startHolderSearch(ctx context.Context, stream string, number uint64) (finishSearch func() string) {
+func (s *Service) startHolderSearch(ctx context.Context, request *logpb.ReadRequest) (finishSearch func() string) {
+	stream := request.Stream
 	ctx, cancel := context.WithCancel(ctx)
 	var search sync.WaitGroup
 	var publicURL string
 	search.Go(func() {
 		// A server that stores the segment never redirects, so no redirect leads back.
-		if !timing.SleepFor(ctx, readTimeout/2) || s.lookUpSegment(&logpb.ReadRequest{Stream: stream, Number: number}).Segment != nil {
+		if !timing.SleepFor(ctx, readTimeout/2) || s.lookUpSegment(request).Segment != nil {
 			return
 		}
 		sources := s.listReadSources(s.getKnownRoute(stream))

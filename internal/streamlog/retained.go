@@ -36,7 +36,7 @@ func (s *Service) repairUnrecorded(ctx context.Context) {
 			checks.Go(func() error {
 				for id, numbers := range s.findRetainers(ctx, stream) {
 					for _, record := range records {
-						if id != string(s.options.Self.ID) && !slices.Contains(numbers, record.Number) {
+						if id != string(s.options.Self.ID) && !slices.Contains(numbers, record.GetPosition()) {
 							copies.Go(func() error { return s.copySegment(ctx, id, stream, record) })
 						}
 					}
@@ -70,7 +70,7 @@ func (s *Service) findRetainers(ctx context.Context, stream string) map[string][
 func (s *Service) isRetainedElsewhere(ctx context.Context, handover ownership.Handover) bool {
 	completeCount := 0
 	for _, numbers := range s.findRetainers(ctx, handover.Stream) {
-		if !slices.ContainsFunc(handover.Numbers, func(number uint64) bool { return !slices.Contains(numbers, number) }) {
+		if !slices.ContainsFunc(handover.Positions, func(number uint64) bool { return !slices.Contains(numbers, number) }) {
 			completeCount++
 		}
 	}
@@ -80,10 +80,10 @@ func (s *Service) isRetainedElsewhere(ctx context.Context, handover ownership.Ha
 func (s *Service) copySegment(ctx context.Context, id, stream string, record metadata.SegmentRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, retainTimeout)
 	defer cancel()
-	if err := s.options.Egress.AcquireGrant(ctx, egress.ClassRepair, record.Size, time.Now().Add(repairGrantTimeout)); err != nil {
+	if err := s.options.Egress.AcquireGrant(ctx, egress.ClassRepair, record.GetBodySize(), time.Now().Add(repairGrantTimeout)); err != nil {
 		return err
 	}
-	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: stream, Epoch: record.Epoch, Number: record.Number})
+	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: stream, Epoch: record.Epoch, Number: record.GetPosition()})
 	if !isReadable {
 		return nil
 	}

@@ -162,6 +162,7 @@ func New(options Options) (*Service, error) {
 		HasConfirmedDamage: options.Log.HasConfirmedDamage(),
 		HeldStreams:        options.HeldStreams,
 		MaxBitrateBps:      options.MaxBitrateBps,
+		MaxSegmentBytes:    options.MaxSegmentBytes,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore the window: %w", err)

@@ -20,6 +20,8 @@ const (
 type segmentKey struct {
 	stream string
 	number uint64
+	// part is 0 for the whole segment, and otherwise the index of a part plus 1.
+	part uint64
 }
 
 // sharedSegment is one read and, after it, one copy of the bytes.

@@ -21,7 +21,7 @@ func TestFetchesShareBytesWithinTheMemoryLimit(t *testing.T) {
 			fetches.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
-				_ = shared.useSegment(ctx, segmentKey{testStream, uint64(index % 50)}, netip.Addr{}, func(context.Context) (*segment.Segment, error) {
+				_ = shared.useSegment(ctx, segmentKey{stream: testStream, number: uint64(index % 50)}, netip.Addr{}, func(context.Context) (*segment.Segment, error) {
 					readCount++
 					return &segment.Segment{Body: make([]byte, 800)}, nil
 				}, func(context.Context, *segment.Segment) error {
@@ -46,7 +46,7 @@ func TestFetchesShareBytesWithinTheMemoryLimit(t *testing.T) {
 
 func TestLateFetchDoesNotInheritAFailure(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		shared, key := newSharedSegments(800), segmentKey{testStream, 1}
+		shared, key := newSharedSegments(800), segmentKey{stream: testStream, number: 1}
 		ignoreSegment := func(context.Context, *segment.Segment) error { return nil }
 		earlyResult := make(chan error)
 		go func() {

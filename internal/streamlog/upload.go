@@ -9,7 +9,10 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
-// Upload is one segment of a broadcast.
+// PartUpload describes the upload of one part.
+type PartUpload = ownership.PartUpload
+
+// Upload is one segment of a broadcast, or one part of it.
 type Upload struct {
 	Stream string
 	// Key is the stream key.
@@ -28,6 +31,8 @@ type Upload struct {
 	RequestID uint64
 	// Run describes a file of ffmpeg, whose broadcast the owner chooses.
 	Run ownership.RunFile
+	// Part, unless nil, makes Body and Duration those of a part. Duration is then required.
+	Part *PartUpload
 	// Body must not be modified after the call that receives it.
 	Body []byte
 }

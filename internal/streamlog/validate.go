@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
@@ -14,7 +15,7 @@ const (
 	maxBroadcastIDBytes = 128
 	maxContentTypeBytes = 128
 	minSegmentDuration  = time.Millisecond
-	maxSegmentDuration  = time.Minute
+	maxSegmentDuration  = segment.MaxDuration
 )
 
 // newSubmitRequest validates the fields that uploads and the end of a broadcast share.
@@ -48,10 +49,28 @@ func (s *Service) newUploadRequest(upload Upload) (*logpb.SubmitRequest, error) 
 	if !isPrintable(upload.ContentType, maxContentTypeBytes) {
 		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
 	}
+	if part := upload.Part; part != nil {
+		if err := validatePart(*part, upload.Duration); err != nil {
+			return nil, err
+		}
+		request.Part = &logpb.PartUpload{Index: uint32(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
+	}
 	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
 	request.BitrateBps = upload.BitrateBps
 	request.ContentType, request.Run = upload.ContentType, encodeRunFile(upload.Run)
 	return request, nil
+}
+
+func validatePart(part PartUpload, duration time.Duration) error {
+	switch {
+	case part.Index < 0 || part.Index >= segment.MaxPartCount:
+		return api.NewInvalidRequest("part index is %d, expected 0 to %d", part.Index, segment.MaxPartCount-1)
+	case duration == 0:
+		return api.NewInvalidRequest("part %d has no %s, expected its duration in seconds", part.Index, api.HeaderDuration)
+	case part.Discontinuity && part.Index > 0:
+		return api.NewInvalidRequest("part %d has %s, expected it only on part 0", part.Index, api.HeaderDiscontinuity)
+	}
+	return nil
 }
 
 func isPrintable(text string, maxBytes int) bool {

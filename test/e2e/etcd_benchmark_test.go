@@ -148,6 +148,7 @@ func BenchmarkFleetStart(b *testing.B) {
 // emptyDelivery is the delivery path of a server without viewers.
 type emptyDelivery struct{}
 
+func (emptyDelivery) PublishPart(cluster.StreamLocation, *segment.Part)       {}
 func (emptyDelivery) PublishSegment(cluster.StreamLocation, *segment.Segment) {}
 func (emptyDelivery) PublishProof(cluster.StreamLocation, segment.Proof)      {}
 func (emptyDelivery) WithdrawOrigin(string)                                   {}

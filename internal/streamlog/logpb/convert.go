@@ -22,6 +22,7 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		ContentType:        record.ContentType,
 		Size:               int64(record.Size),
 		Digest:             record.Digest[:],
+		Checksum:           uint32(record.Checksum),
 		BroadcastId:        record.BroadcastID,
 		Index:              record.Index,
 		RequestId:          record.RequestID,
@@ -37,7 +38,9 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		})
 	}
 	if open := record.Open; open != nil {
-		message.Open = &OpenSegment{HashState: open.HashState, PreviousSize: int64(open.PreviousSize), PreviousDurationNanos: int64(open.PreviousDuration)}
+		message.Open = &OpenSegment{
+			Sha256State: open.Hash.SHA256, CrcState: open.Hash.CRC, PreviousSize: int64(open.PreviousSize), PreviousDurationNanos: int64(open.PreviousDuration),
+		}
 	}
 	return message
 }
@@ -53,6 +56,7 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 			Duration:           time.Duration(message.GetDurationNanos()),
 			ContentType:        message.GetContentType(),
 			Size:               int(message.GetSize()),
+			Checksum:           segment.Checksum(message.GetChecksum()),
 			PartCount:          int(message.GetPartCount()),
 			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
 		},
@@ -72,7 +76,10 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 		record.Parts = append(record.Parts, metadata.PartRecord{PartInfo: info, RequestID: part.RequestId})
 	}
 	if open := message.GetOpen(); open != nil {
-		record.Open = &metadata.OpenSegment{HashState: open.HashState, PreviousSize: int(open.PreviousSize), PreviousDuration: time.Duration(open.PreviousDurationNanos)}
+		record.Open = &metadata.OpenSegment{
+			Hash:         segment.HashState{SHA256: open.Sha256State, CRC: open.CrcState},
+			PreviousSize: int(open.PreviousSize), PreviousDuration: time.Duration(open.PreviousDurationNanos),
+		}
 	}
 	copy(record.Digest[:], message.GetDigest())
 	return record
@@ -117,4 +124,15 @@ func EncodeProblem(problem *api.Problem) *Problem {
 func DecodeProblem(message *Problem) *api.Problem {
 	return api.NewProblem(int(message.Status), api.ProblemType(message.Type), "%s", message.Detail).
 		WithRetryAfter(time.Duration(message.RetryAfterNanos))
+}
+
+// ListEntries returns the entries whose bodies r.Body joins, ascending. It is empty unless r has READ_STATUS_STORED.
+func (r *ReadResponse) ListEntries() (records []metadata.SegmentRecord) {
+	for _, earlier := range r.GetEarlierEntries() {
+		records = append(records, DecodeSegment(earlier))
+	}
+	if r.GetSegment() != nil {
+		records = append(records, DecodeSegment(r.Segment))
+	}
+	return records
 }

@@ -100,6 +100,7 @@ type Segment struct {
 	PartCount          uint32                 `protobuf:"varint,23,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	Parts              []*Part                `protobuf:"bytes,24,rep,name=parts,proto3" json:"parts,omitempty"`
 	Open               *OpenSegment           `protobuf:"bytes,25,opt,name=open,proto3" json:"open,omitempty"`
+	Checksum           uint32                 `protobuf:"fixed32,26,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Segment) GetOpen() *OpenSegment {
 	return nil
 }
 
+func (x *Segment) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Part is metadata.PartRecord.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,9 +372,10 @@ func (x *Part) GetRequestId() uint64 {
 // OpenSegment is metadata.OpenSegment.
 type OpenSegment struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
-	HashState             []byte                 `protobuf:"bytes,1,opt,name=hash_state,json=hashState,proto3" json:"hash_state,omitempty"`
+	Sha256State           []byte                 `protobuf:"bytes,1,opt,name=sha256_state,json=sha256State,proto3" json:"sha256_state,omitempty"`
 	PreviousSize          int64                  `protobuf:"varint,2,opt,name=previous_size,json=previousSize,proto3" json:"previous_size,omitempty"`
 	PreviousDurationNanos int64                  `protobuf:"varint,3,opt,name=previous_duration_nanos,json=previousDurationNanos,proto3" json:"previous_duration_nanos,omitempty"`
+	CrcState              uint32                 `protobuf:"fixed32,4,opt,name=crc_state,json=crcState,proto3" json:"crc_state,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -401,9 +410,9 @@ func (*OpenSegment) Descriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *OpenSegment) GetHashState() []byte {
+func (x *OpenSegment) GetSha256State() []byte {
 	if x != nil {
-		return x.HashState
+		return x.Sha256State
 	}
 	return nil
 }
@@ -418,6 +427,13 @@ func (x *OpenSegment) GetPreviousSize() int64 {
 func (x *OpenSegment) GetPreviousDurationNanos() int64 {
 	if x != nil {
 		return x.PreviousDurationNanos
+	}
+	return 0
+}
+
+func (x *OpenSegment) GetCrcState() uint32 {
+	if x != nil {
+		return x.CrcState
 	}
 	return 0
 }
@@ -2539,7 +2555,7 @@ var File_internal_streamlog_logpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\x91\x05\n" +
+	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xad\x05\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -2561,7 +2577,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x17 \x01(\rR\tpartCount\x12*\n" +
 	"\x05parts\x18\x18 \x03(\v2\x14.bitlark.ingest.PartR\x05parts\x12/\n" +
-	"\x04open\x18\x19 \x01(\v2\x1b.bitlark.ingest.OpenSegmentR\x04open\"\xec\x01\n" +
+	"\x04open\x18\x19 \x01(\v2\x1b.bitlark.ingest.OpenSegmentR\x04open\x12\x1a\n" +
+	"\bchecksum\x18\x1a \x01(\aR\bchecksum\"\xec\x01\n" +
 	"\x04Part\x12\x1c\n" +
 	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
@@ -2571,12 +2588,12 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\x0eis_independent\x18\x06 \x01(\bR\risIndependent\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\b \x01(\x06R\trequestId\"\x89\x01\n" +
-	"\vOpenSegment\x12\x1d\n" +
-	"\n" +
-	"hash_state\x18\x01 \x01(\fR\thashState\x12#\n" +
+	"request_id\x18\b \x01(\x06R\trequestId\"\xaa\x01\n" +
+	"\vOpenSegment\x12!\n" +
+	"\fsha256_state\x18\x01 \x01(\fR\vsha256State\x12#\n" +
 	"\rprevious_size\x18\x02 \x01(\x03R\fpreviousSize\x126\n" +
-	"\x17previous_duration_nanos\x18\x03 \x01(\x03R\x15previousDurationNanos\"\xb7\x01\n" +
+	"\x17previous_duration_nanos\x18\x03 \x01(\x03R\x15previousDurationNanos\x12\x1b\n" +
+	"\tcrc_state\x18\x04 \x01(\aR\bcrcState\"\xb7\x01\n" +
 	"\rStoredSegment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\bR\x05saved\x12:\n" +

@@ -163,7 +163,9 @@ type SubmitRequest struct {
 	// Opens the broadcast without a segment, or renews its activity.
 	Open bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
 	// Set in a request of ffmpeg, whose broadcast the owner chooses.
-	Run           *RunFile `protobuf:"bytes,22,opt,name=run,proto3" json:"run,omitempty"`
+	Run *RunFile `protobuf:"bytes,22,opt,name=run,proto3" json:"run,omitempty"`
+	// Set if body is a part of the segment.
+	Part          *PartUpload `protobuf:"bytes,23,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,82 @@ func (x *SubmitRequest) GetRun() *RunFile {
 	return nil
 }
 
+func (x *SubmitRequest) GetPart() *PartUpload {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// PartUpload is ownership.PartUpload.
+type PartUpload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	IsIndependent bool                   `protobuf:"varint,2,opt,name=is_independent,json=isIndependent,proto3" json:"is_independent,omitempty"`
+	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Discontinuity bool                   `protobuf:"varint,4,opt,name=discontinuity,proto3" json:"discontinuity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartUpload) Reset() {
+	*x = PartUpload{}
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartUpload) ProtoMessage() {}
+
+func (x *PartUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartUpload.ProtoReflect.Descriptor instead.
+func (*PartUpload) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartUpload) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PartUpload) GetIsIndependent() bool {
+	if x != nil {
+		return x.IsIndependent
+	}
+	return false
+}
+
+func (x *PartUpload) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *PartUpload) GetDiscontinuity() bool {
+	if x != nil {
+		return x.Discontinuity
+	}
+	return false
+}
+
 // RunFile is ownership.RunFile.
 type RunFile struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +382,7 @@ type RunFile struct {
 
 func (x *RunFile) Reset() {
 	*x = RunFile{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +394,7 @@ func (x *RunFile) String() string {
 func (*RunFile) ProtoMessage() {}
 
 func (x *RunFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +407,7 @@ func (x *RunFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunFile.ProtoReflect.Descriptor instead.
 func (*RunFile) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunFile) GetKeyHash() uint64 {
@@ -386,7 +464,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +476,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +489,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetStatus() int32 {
@@ -456,7 +534,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +546,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +559,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitResponse) GetRoute() *Route {
@@ -537,7 +615,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +627,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +640,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeRequest) GetStream() string {
@@ -612,9 +690,12 @@ type DescribeResponse struct {
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// True if the server is a holder whose partner has confirmed the epoch recently.
 	Current bool `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
-	// The number of segments of the window that the server lacks.
-	MissingCount int64      `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	Segments     []*Segment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The number of entries of the window that the server lacks.
+	MissingCount int64 `protobuf:"varint,3,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// The closing entries of the whole, intact segments, without their parts.
+	Segments []*Segment `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The positions of all intact entries, as the first and last of each ascending range.
+	StoredRanges []uint64 `protobuf:"varint,5,rep,packed,name=stored_ranges,json=storedRanges,proto3" json:"stored_ranges,omitempty"`
 	// True if the server is a holder of route.epoch, which may be sealed.
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	// Message.disk_fault of the stream's holders and candidates, by server ID.
@@ -625,7 +706,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +718,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +731,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DescribeResponse) GetRoute() *Route {
@@ -681,6 +762,13 @@ func (x *DescribeResponse) GetSegments() []*Segment {
 	return nil
 }
 
+func (x *DescribeResponse) GetStoredRanges() []uint64 {
+	if x != nil {
+		return x.StoredRanges
+	}
+	return nil
+}
+
 func (x *DescribeResponse) GetIsHolder() bool {
 	if x != nil {
 		return x.IsHolder
@@ -700,14 +788,16 @@ type ReadRequest struct {
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// True for a client's fetch, which yields to live deliveries. Otherwise the read is a copy.
-	LowPriority   bool `protobuf:"varint,3,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	LowPriority bool `protobuf:"varint,3,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// Unset to read the whole segment.
+	PartIndex     *uint32 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3,oneof" json:"part_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +809,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +822,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetStream() string {
@@ -756,13 +846,24 @@ func (x *ReadRequest) GetLowPriority() bool {
 	return false
 }
 
+func (x *ReadRequest) GetPartIndex() uint32 {
+	if x != nil && x.PartIndex != nil {
+		return *x.PartIndex
+	}
+	return 0
+}
+
 type ReadResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Route    *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Status   ReadStatus             `protobuf:"varint,2,opt,name=status,proto3,enum=bitlark.ingest.ReadStatus" json:"status,omitempty"`
-	Segment  *Segment               `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
-	AgeNanos int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	Body     []byte                 `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Route  *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Status ReadStatus             `protobuf:"varint,2,opt,name=status,proto3,enum=bitlark.ingest.ReadStatus" json:"status,omitempty"`
+	// The entry that has the part, or that closes the segment.
+	Segment  *Segment `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	AgeNanos int64    `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	// The bodies of earlier_entries and of segment.
+	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// The other entries of a whole segment, ascending.
+	EarlierEntries []*Segment `protobuf:"bytes,6,rep,name=earlier_entries,json=earlierEntries,proto3" json:"earlier_entries,omitempty"`
 	// The server's, unless it has expired.
 	Lease         *Lease `protobuf:"bytes,30,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -771,7 +872,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +884,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +897,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResponse) GetRoute() *Route {
@@ -834,6 +935,13 @@ func (x *ReadResponse) GetBody() []byte {
 	return nil
 }
 
+func (x *ReadResponse) GetEarlierEntries() []*Segment {
+	if x != nil {
+		return x.EarlierEntries
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetLease() *Lease {
 	if x != nil {
 		return x.Lease
@@ -851,7 +959,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +971,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +984,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetAgeNanos() int64 {
@@ -906,7 +1014,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1026,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1039,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetainRequest) GetStream() string {
@@ -959,7 +1067,7 @@ func (x *RetainRequest) GetBody() []byte {
 type RetainResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsAccepting bool                   `protobuf:"varint,1,opt,name=is_accepting,json=isAccepting,proto3" json:"is_accepting,omitempty"`
-	// The stream's segments from before the restore that are intact on the server.
+	// The stream's entries from before the restore that are intact on the server.
 	Numbers       []uint64 `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -967,7 +1075,7 @@ type RetainResponse struct {
 
 func (x *RetainResponse) Reset() {
 	*x = RetainResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1087,7 @@ func (x *RetainResponse) String() string {
 func (*RetainResponse) ProtoMessage() {}
 
 func (x *RetainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1100,7 @@ func (x *RetainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainResponse.ProtoReflect.Descriptor instead.
 func (*RetainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetainResponse) GetIsAccepting() bool {
@@ -1018,7 +1126,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\x8f\x03\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xbf\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -1035,7 +1143,14 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	" \x01(\x06R\trequestId\x12,\n" +
 	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\x12\x12\n" +
 	"\x04open\x18\x15 \x01(\bR\x04open\x12)\n" +
-	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\"\xe3\x01\n" +
+	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\x12.\n" +
+	"\x04part\x18\x17 \x01(\v2\x1a.bitlark.ingest.PartUploadR\x04part\"\x88\x01\n" +
+	"\n" +
+	"PartUpload\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12%\n" +
+	"\x0eis_independent\x18\x02 \x01(\bR\risIndependent\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12$\n" +
+	"\rdiscontinuity\x18\x04 \x01(\bR\rdiscontinuity\"\xe3\x01\n" +
 	"\aRunFile\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x04R\x04name\x12!\n" +
@@ -1063,28 +1178,33 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
 	"saveRecord\x12%\n" +
-	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\xee\x02\n" +
+	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\x93\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
 	"\rmissing_count\x18\x03 \x01(\x03R\fmissingCount\x123\n" +
-	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12\x1b\n" +
+	"\bsegments\x18\x04 \x03(\v2\x17.bitlark.ingest.SegmentR\bsegments\x12#\n" +
+	"\rstored_ranges\x18\x05 \x03(\x04R\fstoredRanges\x12\x1b\n" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x12Q\n" +
 	"\vdisk_faults\x18< \x03(\v20.bitlark.ingest.DescribeResponse.DiskFaultsEntryR\n" +
 	"diskFaults\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\x93\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
-	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\"\x80\x02\n" +
+	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\x12\"\n" +
+	"\n" +
+	"part_index\x18\x04 \x01(\rH\x00R\tpartIndex\x88\x01\x01B\r\n" +
+	"\v_part_index\"\xc2\x02\n" +
 	"\fReadResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.bitlark.ingest.ReadStatusR\x06status\x121\n" +
 	"\asegment\x18\x03 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +
 	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\x12+\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12@\n" +
+	"\x0fearlier_entries\x18\x06 \x03(\v2\x17.bitlark.ingest.SegmentR\x0eearlierEntries\x12+\n" +
 	"\x05lease\x18\x1e \x01(\v2\x15.bitlark.ingest.LeaseR\x05lease\"T\n" +
 	"\x05Lease\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12.\n" +
@@ -1121,51 +1241,54 @@ func file_internal_streamlog_logpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_streamlog_logpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_streamlog_logpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
 	(*SubmitRequest)(nil),    // 2: bitlark.ingest.SubmitRequest
-	(*RunFile)(nil),          // 3: bitlark.ingest.RunFile
-	(*Problem)(nil),          // 4: bitlark.ingest.Problem
-	(*SubmitResponse)(nil),   // 5: bitlark.ingest.SubmitResponse
-	(*DescribeRequest)(nil),  // 6: bitlark.ingest.DescribeRequest
-	(*DescribeResponse)(nil), // 7: bitlark.ingest.DescribeResponse
-	(*ReadRequest)(nil),      // 8: bitlark.ingest.ReadRequest
-	(*ReadResponse)(nil),     // 9: bitlark.ingest.ReadResponse
-	(*Lease)(nil),            // 10: bitlark.ingest.Lease
-	(*RetainRequest)(nil),    // 11: bitlark.ingest.RetainRequest
-	(*RetainResponse)(nil),   // 12: bitlark.ingest.RetainResponse
-	nil,                      // 13: bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	(*Segment)(nil),          // 14: bitlark.ingest.Segment
-	(*accesspb.Policy)(nil),  // 15: bitlark.access.Policy
+	(*PartUpload)(nil),       // 3: bitlark.ingest.PartUpload
+	(*RunFile)(nil),          // 4: bitlark.ingest.RunFile
+	(*Problem)(nil),          // 5: bitlark.ingest.Problem
+	(*SubmitResponse)(nil),   // 6: bitlark.ingest.SubmitResponse
+	(*DescribeRequest)(nil),  // 7: bitlark.ingest.DescribeRequest
+	(*DescribeResponse)(nil), // 8: bitlark.ingest.DescribeResponse
+	(*ReadRequest)(nil),      // 9: bitlark.ingest.ReadRequest
+	(*ReadResponse)(nil),     // 10: bitlark.ingest.ReadResponse
+	(*Lease)(nil),            // 11: bitlark.ingest.Lease
+	(*RetainRequest)(nil),    // 12: bitlark.ingest.RetainRequest
+	(*RetainResponse)(nil),   // 13: bitlark.ingest.RetainResponse
+	nil,                      // 14: bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	(*Segment)(nil),          // 15: bitlark.ingest.Segment
+	(*accesspb.Policy)(nil),  // 16: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_service_proto_depIdxs = []int32{
-	3,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
-	1,  // 1: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
-	4,  // 2: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
-	1,  // 3: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	14, // 4: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	13, // 5: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	1,  // 6: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
-	0,  // 7: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	14, // 8: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	10, // 9: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
-	15, // 10: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
-	14, // 11: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
-	2,  // 12: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	6,  // 13: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	8,  // 14: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	11, // 15: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	5,  // 16: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	7,  // 17: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	9,  // 18: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	12, // 19: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
+	3,  // 1: bitlark.ingest.SubmitRequest.part:type_name -> bitlark.ingest.PartUpload
+	1,  // 2: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
+	5,  // 3: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
+	1,  // 4: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
+	15, // 5: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	14, // 6: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	1,  // 7: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
+	0,  // 8: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
+	15, // 9: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	15, // 10: bitlark.ingest.ReadResponse.earlier_entries:type_name -> bitlark.ingest.Segment
+	11, // 11: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
+	16, // 12: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
+	15, // 13: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	2,  // 14: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
+	7,  // 15: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	9,  // 16: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	12, // 17: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	6,  // 18: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	8,  // 19: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	10, // 20: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	13, // 21: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_streamlog_logpb_service_proto_init() }
@@ -1174,13 +1297,14 @@ func file_internal_streamlog_logpb_service_proto_init() {
 		return
 	}
 	file_internal_streamlog_logpb_messages_proto_init()
+	file_internal_streamlog_logpb_service_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_service_proto_rawDesc), len(file_internal_streamlog_logpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

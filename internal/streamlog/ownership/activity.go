@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -172,8 +173,15 @@ func (b *broadcastActivity) observeUpload(request *Request) {
 // getBusyTime returns how long an upload protects the current broadcast from a competitor.
 func (b *broadcastActivity) getBusyTime() time.Duration {
 	s := b.stream
-	if s.tail.BroadcastID == s.record.BroadcastID {
+	if s.tail.BroadcastID == s.record.BroadcastID && s.tail.PartCount == 0 {
 		return 2 * s.tail.Duration
 	}
 	return 2 * DefaultDuration
+}
+
+// observeAppend is observeUpload on a backup. sentAt is a lower bound of the owner's send time.
+func (b *broadcastActivity) observeAppend(sentAt time.Time) {
+	now := b.stream.node.now
+	b.lastUploadAt, b.idleSince = sentAt, now
+	b.inheritedTimeoutAt = now.Add(timeouts.PathAllowance + broadcastTimeout) // The owner counts from its acknowledgement.
 }

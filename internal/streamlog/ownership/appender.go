@@ -6,7 +6,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
-	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -34,6 +33,11 @@ type appender struct {
 	observers observerCache
 	appendLag appendLag
 
+	// enteredAt is when this server last became a holder of an epoch.
+	enteredAt time.Time
+	// openParts are the published parts of the newest segment, until it is closed. newestWhole is the last published segment.
+	openParts   []*segment.Part
+	newestWhole *segment.Segment
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend *unsavedEntry
 	// receiptWriteCount is the number of receipts that are being written.
@@ -47,13 +51,17 @@ type appender struct {
 // leaveEpoch returns the entry that was in flight, or nil.
 func (a *appender) leaveEpoch() (pending *unsavedEntry) {
 	pending, a.pending, a.observers, a.appendLag = a.pending, nil, observerCache{}, appendLag{}
+	if a.stream.role == roleNone {
+		a.openParts, a.newestWhole = nil, nil
+	}
 	return pending
 }
 
 // enterEpoch exposes pending, the result of leaveEpoch, if the swap has saved it. This server must be a holder.
 func (a *appender) enterEpoch(pending *unsavedEntry) {
+	a.enteredAt = a.stream.node.now
 	if pending != nil && pending.getKey() == (entryKey{a.stream.record.Tail.Epoch, a.stream.record.Tail.GetPosition()}) {
-		a.publishSegment(pending)
+		a.publishEntry(pending)
 	}
 	if early := a.earlyAppend; early != nil {
 		a.earlyAppend = nil
@@ -61,38 +69,24 @@ func (a *appender) enterEpoch(pending *unsavedEntry) {
 	}
 }
 
-func (s *stream) getNextPosition() uint64 {
-	return max(s.tail.GetPosition()+1, s.record.GetFirstPosition())
-}
-
-// startSave assigns the next position to request and writes it to the owner's disk.
-func (a *appender) startSave(request *Request) {
+// canStartEntry reports whether the owner may assign the next position.
+func (a *appender) canStartEntry() bool {
 	s := a.stream
-	position := s.getNextPosition()
-	continues := s.tail.BroadcastID == request.BroadcastID && s.tail.Index+1+request.UnusedIndexCount == request.Index && s.tail.GetPosition()+1 == position
-	record := metadata.SegmentRecord{
-		Info: segment.Info{
-			Number:         position,
-			PreviousNumber: s.tail.GetPosition(),
-			Discontinuity:  (!continues || request.Run.Discontinuity) && position > 1,
-			Duration:       request.Duration,
-			ContentType:    request.ContentType,
-			Size:           len(request.Body),
-			Digest:         request.Digest,
-		},
-		Epoch:       s.record.Epoch,
-		BroadcastID: request.BroadcastID,
-		Index:       request.Index,
-		RequestID:   request.ID,
-	}
-	record.Timeline = a.buildTimeline(record)
-	record.DiscontinuityCount = countDiscontinuities(s.tail.Info, record.Info)
-	a.pending = &unsavedEntry{SegmentRecord: record, body: request.Body}
-	a.announceAssignment(record) // Precedes the write, from which a witness could later restore the segment.
-	s.window.storeEntry(newEntry(s.node.now, record, false), request.Body)
+	return s.role == roleOwner && s.isOpen() && a.pending == nil && s.getNextPosition() <= s.record.Ceiling &&
+		s.detector.isTrusted() && !s.coordinator.isDomainMoveDue()
 }
 
-// advanceSave continues with the pending segment once it is durable on this server.
+// startEntry writes record, which has the next position, to the owner's disk.
+func (a *appender) startEntry(record metadata.SegmentRecord, body []byte) {
+	a.pending = &unsavedEntry{SegmentRecord: record, body: body}
+	// This precedes the write, from which a witness could later restore the segment. A retried part could not restore its entry.
+	if record.PartCount == 0 {
+		a.announceAssignment(record)
+	}
+	a.stream.window.storeEntry(newEntry(a.stream.node.now, record, false), body)
+}
+
+// advanceSave continues with the pending entry once it is durable on this server.
 func (a *appender) advanceSave() {
 	s := a.stream
 	now, pending := s.node.now, a.pending
@@ -114,7 +108,7 @@ func (a *appender) advanceSave() {
 		pending.replicating, pending.replicatingAt, pending.timeoutAt = true, now, now.Add(appendTimeout)
 		a.checkAppendLag()
 	}
-	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(max(appendRetryInterval, pending.Duration)), now
+	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(max(appendRetryInterval, pending.GetBodyDuration())), now
 	message := &logpb.Append{Segment: logpb.EncodeSegment(pending.SegmentRecord)}
 	s.sendMessage(s.record.Backup.ID, &logpb.Message{Kind: &logpb.Message_Append{Append: message}}, pending.body)
 }
@@ -130,8 +124,9 @@ func (a *appender) handleAppend(record metadata.SegmentRecord, body []byte) {
 	case record.GetPosition() <= s.tail.GetPosition():
 		a.sendAppendAck()
 	case s.isOpen() && a.pending == nil && record.GetPosition() == s.getNextPosition():
-		a.pending, s.activity.lastUploadAt, s.activity.idleSince = received, received.replicatingAt, now
-		s.activity.inheritedTimeoutAt = now.Add(timeouts.PathAllowance + broadcastTimeout) // The owner counts from its acknowledgement.
+		if a.pending = received; !record.IsClosedShort() {
+			s.activity.observeAppend(received.replicatingAt)
+		}
 		stored := newEntry(now, record, true)
 		stored.savedAt = received.replicatingAt
 		s.window.storeEntry(stored, body)
@@ -164,7 +159,7 @@ func (a *appender) handleAppendAck(ack *logpb.AppendAck) {
 	a.stream.detector.proveByPartner(pending.replicatingAt)
 }
 
-// commitPending exposes the pending segment, which is durable on both holders.
+// commitPending exposes the pending entry, which is durable on both holders.
 func (a *appender) commitPending() {
 	s := a.stream
 	saved := a.pending
@@ -173,13 +168,36 @@ func (a *appender) commitPending() {
 	}
 	a.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())
-	a.publishSegment(saved)
+	a.publishEntry(saved)
 	if stored := s.window.byPosition[saved.GetPosition()]; stored != nil && s.role == roleOwner {
 		a.storeReceipt(stored)
 	}
 }
 
-func (a *appender) publishSegment(saved *unsavedEntry) {
-	a.stream.node.effects.PublishSegment(a.stream.record.GetLocation(),
-		&segment.Segment{Info: saved.Info, SavedAt: saved.replicatingAt, Body: saved.body})
+// publishEntry passes the content of saved to the Origin, and then its segment if that is closed and openParts has all of it.
+func (a *appender) publishEntry(saved *unsavedEntry) {
+	origin, location := a.stream.node.effects, a.stream.record.GetLocation()
+	whole := &segment.Segment{Info: saved.Info, SavedAt: saved.replicatingAt, Body: saved.body}
+	if len(a.openParts) > 0 && a.openParts[0].Segment.Number != saved.Number {
+		a.openParts = nil
+	}
+	if saved.PartCount > 0 {
+		for _, part := range saved.SplitBody(saved.body, saved.replicatingAt) {
+			origin.PublishPart(location, part)
+			a.openParts = append(a.openParts, part)
+		}
+		if saved.Open != nil {
+			return
+		}
+		parts := a.openParts
+		if a.openParts = nil; len(parts) != saved.PartCount {
+			return
+		}
+		whole.Body = make([]byte, 0, saved.Size)
+		for _, part := range parts {
+			whole.Body, whole.Parts = append(whole.Body, part.Body...), append(whole.Parts, part.PartInfo)
+		}
+	}
+	a.newestWhole = whole
+	origin.PublishSegment(location, whole)
 }

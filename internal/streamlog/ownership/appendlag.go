@@ -27,7 +27,7 @@ func (a *appender) computeAppendLag() (backupLag, diskLag time.Duration) {
 	if !s.repair.loss.partnerLacksSince.IsZero() {
 		return 0, 0
 	}
-	allowedTime := max(a.pending.Duration, timeouts.PathAllowance)
+	allowedTime := max(a.pending.GetBodyDuration(), timeouts.PathAllowance)
 	appendTime := appendTimeout - a.pending.timeoutAt.Sub(n.now) // Without the stalls of this process.
 	roundTrip := n.openPeer(s.record.Backup.ID).roundTrip.getValue(n.now)
 	// The owner writes twice: the segment and its receipt.

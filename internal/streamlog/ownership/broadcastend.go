@@ -21,7 +21,7 @@ func (b *broadcastActivity) updateReturnDeadline() {
 		b.returnDeadline = time.Time{}
 	} else if b.returnDeadline.IsZero() {
 		savedAt := s.node.now
-		if last := s.window.byPosition[s.tail.Number]; last != nil && !last.restored {
+		if last := s.window.byPosition[s.tail.GetPosition()]; last != nil && !last.restored {
 			savedAt = last.savedAt
 		}
 		b.returnDeadline = timing.GetLater(savedAt.Add(returnDelay), s.node.now.Add(restartDelay))

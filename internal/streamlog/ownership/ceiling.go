@@ -3,6 +3,8 @@ package ownership
 import (
 	"cmp"
 	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 const (
@@ -10,6 +12,10 @@ const (
 	reservedTime = 48 * time.Hour
 	// maxReservedCount keeps jumps and takedowns below the million positions a second that a restore assumes.
 	maxReservedCount = 100_000
+	// Parts of 90 ms need maxPartReservedCount for reservedTime. An epoch gets that many only after partReservationDelay,
+	// which keeps that assumption.
+	maxPartReservedCount = 2_000_000
+	partReservationDelay = 10 * time.Second
 )
 
 // canUpdateBroadcast reports whether this server has saved a segment in its epoch, and may swap the record within that epoch.
@@ -24,15 +30,24 @@ func (a *appender) extendCeiling() {
 	if !a.canUpdateBroadcast() {
 		return
 	}
-	next, count := s.getNextPosition(), countReservedNumbers(s.tail.Duration)
+	limit := uint64(maxReservedCount)
+	if s.tail.PartCount > 0 && s.tail.Open == nil && s.node.now.Sub(a.enteredAt) >= partReservationDelay { // One short part is no measure.
+		limit = maxPartReservedCount
+	}
+	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(s.tail)), limit)
 	if next+count/2 > s.record.Ceiling {
 		extended := s.record
 		extended.Ceiling = next + count
-		extended.Playlist.SequenceCeiling = extended.Ceiling - extended.Playlist.SequenceOffset
+		extended.Playlist.SequenceCeiling = s.getNextNumber() + count - extended.Playlist.SequenceOffset
 		s.access.updateRecord(extended)
 	}
 }
 
-func countReservedNumbers(segmentDuration time.Duration) uint64 {
-	return min(uint64(reservedTime/cmp.Or(segmentDuration, DefaultDuration)), maxReservedCount)
+func countReservedPositions(uploadDuration time.Duration) uint64 {
+	return uint64(reservedTime / cmp.Or(uploadDuration, DefaultDuration))
+}
+
+// getUploadDuration returns the mean duration of the uploads of the segment of record.
+func getUploadDuration(record metadata.SegmentRecord) time.Duration {
+	return record.Duration / time.Duration(max(record.PartCount, 1))
 }

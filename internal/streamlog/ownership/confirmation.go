@@ -21,7 +21,9 @@ func (q *requestQueue) needsConfirmation(request *queuedRequest, outcome *Outcom
 func (q *requestQueue) isUnconfirmedTail(request *queuedRequest) bool {
 	s := q.stream
 	tail := s.record.Tail
-	return s.role == roleOwner && s.detector.partnerSavedPosition < tail.GetPosition() && !request.End && request.BroadcastID == tail.BroadcastID && request.Index == tail.Index
+	_, hasPart := tail.FindPart(request.Part.GetIndex())
+	return s.role == roleOwner && s.detector.partnerSavedPosition < tail.GetPosition() && !request.End &&
+		request.BroadcastID == tail.BroadcastID && request.Index == tail.Index && (hasPart || request.Part == nil)
 }
 
 // isConfirmed relies on the order of one connection: the backup gets a Retain before a later ping.

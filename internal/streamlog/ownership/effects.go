@@ -11,6 +11,9 @@ import (
 // Origin receives the saved segments and freshness proofs of the streams that a server holds.
 // Its methods do not block and do not call the Node.
 type Origin interface {
+	// PublishPart and PublishSegment follow each save in which this server takes part. A segment of which
+	// this server has missed a part is only named by a proof.
+	PublishPart(location cluster.StreamLocation, saved *segment.Part)
 	PublishSegment(location cluster.StreamLocation, saved *segment.Segment)
 	PublishProof(location cluster.StreamLocation, proof segment.Proof)
 	WithdrawOrigin(stream string)

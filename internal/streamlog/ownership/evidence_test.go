@@ -52,7 +52,7 @@ func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {
 	sim.servers[1].crashProcess(time.Hour)
 	owner.crashProcess(0)
 	sim.runFor(time.Second)
-	if actual := owner.node.LookUpSegment(sim.now, streamName, number).Status; number != 1 || actual != logpb.ReadStatus_READ_STATUS_STORED {
+	if actual := owner.lookUpSegment(number).Status; number != 1 || actual != logpb.ReadStatus_READ_STATUS_STORED {
 		t.Errorf("status of number %d = %v, expected number 1 to be stored", number, actual)
 	}
 }

@@ -60,7 +60,7 @@ func TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders(t *testing.T) {
 				if actual := holder.node.GetSummary().UnrepairedCount; actual > 0 {
 					t.Errorf("%s has %d unrepaired segments, expected 0", holder.member.ID, actual)
 				}
-				if actual := holder.node.LookUpSegment(sim.now, streamName, expiredNumber).Status; actual != logpb.ReadStatus_READ_STATUS_EXPIRED {
+				if actual := holder.lookUpSegment(expiredNumber).Status; actual != logpb.ReadStatus_READ_STATUS_EXPIRED {
 					t.Errorf("status of number %d at %s = %v, expected it to have expired", expiredNumber, holder.member.ID, actual)
 				}
 			}

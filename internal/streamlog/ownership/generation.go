@@ -120,7 +120,7 @@ func (n *Node) EnterGeneration(numberFloor uint64) {
 	for _, s := range n.streams {
 		for position, e := range s.window.byPosition {
 			if position <= numberFloor && position > s.repair.heldExpiredThrough {
-				n.retainedEntries[streamPosition{s.name, position}] = e
+				n.retainEntry(s.name, e)
 			}
 		}
 	}
@@ -131,7 +131,7 @@ func (n *Node) expireRetainedEntries() {
 		return
 	}
 	n.deleteRetainedEntries(func(streamPosition) bool { return true })
-	n.retainedEntries = nil
+	n.retainedEntries, n.retainedSegments = nil, nil
 }
 
 // deleteRetainedEntries leaves an entry in the log while the window of its stream has it.

@@ -14,24 +14,21 @@ type Handover struct {
 	Stream string
 	// Route names those servers. It is nil while the stream depends on this server whatever they store.
 	Route *logpb.Route
-	// Numbers are the saved segments that this server stores.
-	Numbers []uint64
-	// IsUnrecorded is true if Numbers are from ListUnrecorded. Those go to the servers of RankRetainers, and Route is nil.
+	// Positions are the saved entries that this server stores.
+	Positions []uint64
+	// IsUnrecorded is true if Positions are from ListUnrecorded. Those go to the servers of RankRetainers, and Route is nil.
 	IsUnrecorded bool
 }
 
 // IsStoredBy reports whether holder, which may be nil, describes a holder of h.Route or a later epoch that has each of
-// h.Numbers, unless it has expired there. A segment that no server has must not block a drain. Nor must a seal, because among
+// h.Positions, unless it has expired there. A segment that no server has must not block a drain. Nor must a seal, because among
 // many streams some holders are always changing their epoch.
 func (h Handover) IsStoredBy(holder *logpb.DescribeResponse) bool {
 	if (!holder.GetIsHolder() && !holder.GetCurrent()) || holder.Route.GetEpoch() < h.Route.Epoch {
 		return false
 	}
-	stored := make(map[uint64]bool, len(holder.Segments))
-	for _, described := range holder.Segments {
-		stored[logpb.DecodeSegment(described).GetPosition()] = true
-	}
-	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Numbers, func(position uint64) bool { return !stored[position] })
+	stored := positionRanges(holder.StoredRanges)
+	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Positions, func(position uint64) bool { return !stored.containsPosition(position) })
 }
 
 // ListHandovers returns the streams that a drain must wait for. isRemoved reports whether a takedown has removed a segment.
@@ -49,13 +46,13 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
 		case hasSegments && !s.isVacant():
-			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Numbers: slices.Collect(maps.Keys(s.window.byPosition))})
+			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition))})
 		}
 	}
 	for name, records := range n.ListUnrecorded(isRemoved) {
 		handover := Handover{Stream: name, IsUnrecorded: true}
 		for _, record := range records {
-			handover.Numbers = append(handover.Numbers, record.GetPosition())
+			handover.Positions = append(handover.Positions, record.GetPosition())
 		}
 		handovers = append(handovers, handover)
 	}

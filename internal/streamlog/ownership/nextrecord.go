@@ -29,27 +29,29 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 		next.Tail = unsaved.SegmentRecord
 	}
 	next.IdleTime = s.activity.getIdleTime(reason, next.Tail)
-	next.FirstNumber = max(previous.FirstNumber, next.Tail.Number+1)
 	next.Ranges = slices.Clone(previous.Ranges)
-	if next.Tail.Number > previous.Tail.Number {
-		next.Ranges = append(next.Ranges, metadata.EpochRange{Epoch: previous.Epoch, First: previous.FirstNumber, Last: next.Tail.Number})
+	unused := previous.GetReservedRange()
+	if next.Tail.GetPosition() >= unused.First && next.Tail.Number != 0 {
+		next.Ranges, unused = append(next.Ranges, unused.EndAt(next.Tail)), unused.StartAfter(next.Tail)
 	}
+	next.FirstNumber, next.PositionOffset = unused.GetFirstNumber(), unused.FirstOffset
 	if reason == ReasonResolve {
 		s.recoverer.resolution.applyTo(&next)
 	}
-	// Disks may be rolled back, so only a seal in memory proves that higher numbers are unused.
+	// Disks may be rolled back, so only a seal in memory proves that higher positions are unused.
 	if s.recoverer.recovery != nil && previous.BroadcastID != "" {
 		if reason == ReasonJump {
-			next.Ranges = append(next.Ranges, s.recoverer.buildUnresolvedRange(next.FirstNumber))
+			next.Ranges = append(next.Ranges, s.recoverer.buildUnresolvedRange(unused))
 			endBroadcast(&next) // Its new uploads cannot be told from retries.
 		}
-		next.FirstNumber = previous.Ceiling + 1
+		continueAbove(&next, previous.Ceiling)
 	}
 	floor := s.node.numberFloor // A restored record may be older than the lost ones.
-	next.Epoch, next.FirstNumber = max(next.Epoch, floor+1), max(next.FirstNumber, floor+1)
+	next.Epoch = max(next.Epoch, floor+1)
+	continueAbove(&next, floor)
 	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
 	if next.IsUnsealed = s.recoverer.recovery != nil || s.isVacant(); next.IsUnsealed {
-		next.FirstNumber = max(next.FirstNumber, previous.ColdStartFloor+1)
+		continueAbove(&next, previous.ColdStartFloor)
 	}
 
 	duration := next.Tail.Duration
@@ -68,13 +70,13 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 		}
 	}
 	if next.BroadcastID != "" {
-		next.Ceiling = max(next.Ceiling, next.FirstNumber+countReservedNumbers(duration))
+		next.Ceiling = max(next.Ceiling, next.GetFirstPosition()+min(countReservedPositions(duration), maxReservedCount))
 	}
 
 	if s.isNamedIn(previous) { // Another server knows of no retried upload.
 		next.ExpiredThrough = max(next.ExpiredThrough, s.window.expiredThrough)
 	}
-	next.ExpiredThrough = min(next.ExpiredThrough, next.FirstNumber-1)
+	next.ExpiredThrough = min(next.ExpiredThrough, next.GetFirstPosition()-1)
 	next.Ranges = slices.DeleteFunc(next.Ranges, func(r metadata.EpochRange) bool { return r.Last <= next.ExpiredThrough || r.First > r.Last })
 	next.Playlist = co.buildPlaylistState(next, duration)
 	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
@@ -82,24 +84,31 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	return next
 }
 
+// continueAbove makes the numbers and the positions of record exceed limit, which no earlier epoch has passed.
+func continueAbove(record *metadata.StreamRecord, limit uint64) {
+	firstPosition := max(record.GetFirstPosition(), limit+1)
+	record.FirstNumber = max(record.FirstNumber, limit+1)
+	record.PositionOffset = firstPosition - record.FirstNumber
+}
+
 func (co *coordinator) buildRetiredRecord() metadata.StreamRecord {
 	retired := co.stream.record
 	retired.Epoch++
 	endBroadcast(&retired)
-	retired.Retired, retired.ExpiredThrough = true, retired.FirstNumber-1
+	retired.Retired, retired.ExpiredThrough = true, retired.GetFirstPosition()-1
 	retired.Ranges, retired.FormerHolders, retired.FormerLastNumbers, retired.Voters, retired.PreviousVoters = nil, nil, nil, nil, nil
 	retired.ColocatedVoters, retired.FormerLeaseGroups = nil, nil
 	return retired
 }
 
-// listFormerHolders keeps each server until all numbers that it may store have expired. Its copy may be the only one.
+// listFormerHolders keeps each server until all positions that it may store have expired. Its copy may be the only one.
 func listFormerHolders(previous, next metadata.StreamRecord) (ids []cluster.NodeID, lastNumbers map[cluster.NodeID]uint64) {
 	if len(next.Ranges) == 0 {
 		return nil, nil
 	}
 	lastNumbers = make(map[cluster.NodeID]uint64)
 	for _, id := range append([]cluster.NodeID{previous.Owner.ID, previous.Backup.ID}, previous.FormerHolders...) {
-		lastNumber := cmp.Or(previous.FormerLastNumbers[id], next.FirstNumber-1)
+		lastNumber := cmp.Or(previous.FormerLastNumbers[id], next.GetFirstPosition()-1)
 		if id != next.Owner.ID && id != next.Backup.ID && !slices.Contains(ids, id) && lastNumber > next.ExpiredThrough {
 			ids, lastNumbers[id] = append(ids, id), lastNumber
 		}

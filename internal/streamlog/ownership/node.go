@@ -38,6 +38,8 @@ type Options struct {
 	HeldStreams []HeldStream
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
 	MaxBitrateBps int64
+	// MaxSegmentBytes bounds the sum of the parts of a segment.
+	MaxSegmentBytes int
 }
 
 // Node is the ingest state of one server process. It is not safe for concurrent use. The now
@@ -49,6 +51,7 @@ type Node struct {
 	random     *rand.Rand
 
 	maxBitrateBps                      int64
+	maxSegmentBytes                    int
 	mayLackEntries, hasConfirmedDamage bool
 
 	startedAt time.Time
@@ -74,6 +77,8 @@ type Node struct {
 	// numberFloor bounds the positions of earlier generations, whose saved entries are in retainedEntries.
 	numberFloor     uint64
 	retainedEntries map[streamPosition]*entry
+	// retainedSegments has the newest entry that retainedEntries has had of each segment.
+	retainedSegments map[streamNumber]*entry
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 
@@ -95,6 +100,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		effects:            options.Effects,
 		random:             options.Random,
 		maxBitrateBps:      options.MaxBitrateBps,
+		maxSegmentBytes:    options.MaxSegmentBytes,
 		mayLackEntries:     options.MayLackEntries,
 		hasConfirmedDamage: options.HasConfirmedDamage,
 		startedAt:          now,
@@ -103,6 +109,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		peers:              make(map[cluster.NodeID]*peer),
 		assignments:        make(map[string][]assignment),
 		retainedEntries:    make(map[streamPosition]*entry),
+		retainedSegments:   make(map[streamNumber]*entry),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 	}

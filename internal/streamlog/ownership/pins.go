@@ -8,13 +8,13 @@ import (
 // PinDuration is how long one call of PinSegment defers an expiry.
 const PinDuration = 25 * time.Second
 
-// expiryPin keeps number, and so all later numbers, until endsAt. It changes no expiry time, so no listing shows it.
+// expiryPin keeps position, and so all later positions, until endsAt. It changes no expiry time, so no listing shows it.
 type expiryPin struct {
-	number uint64
-	endsAt time.Time
+	position uint64
+	endsAt   time.Time
 }
 
-// expiryPins is ascending by number and by endsAt.
+// expiryPins is ascending by position and by endsAt.
 type expiryPins []expiryPin
 
 // PinSegment keeps a segment for the retry of a client whose fetch has been refused. The pin also applies
@@ -22,18 +22,19 @@ type expiryPins []expiryPin
 func (n *Node) PinSegment(now time.Time, name string, number uint64) {
 	n.beginEvent(now)
 	s := n.streamsByName[name]
-	if s == nil || number <= s.window.expiredThrough || number > s.tail.Number {
+	if s == nil || number < s.window.findFirstNumber(s.window.expiredThrough) || number > s.tail.Number {
 		return
 	}
-	others := slices.DeleteFunc(s.window.pins, func(pin expiryPin) bool { return pin.number >= number || now.After(pin.endsAt) })
-	s.window.pins = append(others, expiryPin{number, now.Add(PinDuration)})
+	position := max(s.window.findStartPosition(number), s.window.expiredThrough+1)
+	others := slices.DeleteFunc(s.window.pins, func(pin expiryPin) bool { return pin.position >= position || now.After(pin.endsAt) })
+	s.window.pins = append(others, expiryPin{position, now.Add(PinDuration)})
 }
 
-// limitExpiry returns the highest number up to dueNumber that may expire at now. No pin applies after maxExpiresAt.
-func (p expiryPins) limitExpiry(now time.Time, dueNumber uint64, maxExpiresAt time.Time) uint64 {
+// limitExpiry returns the highest position up to duePosition that may expire at now. No pin applies after maxExpiresAt.
+func (p expiryPins) limitExpiry(now time.Time, duePosition uint64, maxExpiresAt time.Time) uint64 {
 	index := slices.IndexFunc(p, func(pin expiryPin) bool { return !now.After(pin.endsAt) })
 	if index < 0 || now.After(maxExpiresAt) {
-		return dueNumber
+		return duePosition
 	}
-	return min(dueNumber, p[index].number-1)
+	return min(duePosition, p[index].position-1)
 }

@@ -3,6 +3,7 @@ package ownership
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -25,14 +26,32 @@ func (d *failureDetector) proveByRecord(validAt time.Time) {
 	d.publishProof(validAt)
 }
 
-// publishProof states that s.tail was the newest segment at validAt.
+// publishProof states that s.tail was the newest entry at validAt.
 func (d *failureDetector) publishProof(validAt time.Time) {
 	s := d.stream
 	d.provedAt = timing.GetLater(d.provedAt, validAt)
-	if mayHaveNewerSegment(s.record, s.tail.Number) {
+	newestNumber, isKnown := findNewestWholeNumber(s.record, s.tail)
+	if !isKnown {
 		return
 	}
 	location := s.record.GetLocation()
-	s.node.effects.PublishProof(location,
-		segment.Proof{NewestNumber: s.tail.Number, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt})
+	proof := segment.Proof{
+		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
+	}
+	if s.hasOpenSegment() {
+		proof.OpenNumber, proof.OpenPartCount = s.tail.Number, s.tail.PartCount
+	}
+	s.node.effects.PublishProof(location, proof)
+}
+
+// findNewestWholeNumber returns the number of the newest closed segment of a log that ends with tail. If a jump precedes
+// an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber.
+func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.SegmentRecord) (number uint64, isKnown bool) {
+	number = tail.GetWholeNumber()
+	for _, r := range record.Ranges {
+		if !r.Unresolved && r.GetLastWholeNumber() >= r.GetFirstNumber() {
+			number = max(number, r.GetLastWholeNumber())
+		}
+	}
+	return number, !mayHaveNewerSegment(record, number)
 }

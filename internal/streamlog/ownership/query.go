@@ -10,55 +10,110 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
 
-// ClassifyNumber returns what record proves about number: segment.ErrExpired, segment.ErrNotSaved
+// Target names a whole segment or one part.
+type Target struct {
+	Number uint64
+	// PartIndex is unused unless IsPart is true.
+	PartIndex int
+	IsPart    bool
+}
+
+// ClassifyTarget returns what record proves about target: segment.ErrExpired, segment.ErrNotSaved
 // or, if only a holder can tell, nil. ErrNotSaved holds only as long as record is current.
-func ClassifyNumber(record metadata.StreamRecord, number uint64) error {
-	if number == 0 || number <= record.ExpiredThrough {
+func ClassifyTarget(record metadata.StreamRecord, target Target) error {
+	switch {
+	case target.Number == 0 || isAbsent(record, target):
 		return segment.ErrExpired
-	}
-	if number < record.FirstNumber {
-		if _, found := record.FindRange(number); !found {
-			return segment.ErrExpired
-		}
-	} else if record.BroadcastID == "" || number > record.Ceiling {
+	case target.Number >= record.FirstNumber && (record.BroadcastID == "" || target.Number > record.Ceiling):
 		return segment.ErrNotSaved
 	}
 	return nil
 }
 
-// LookUpSegment returns what this server knows about a number. The response has no body.
-func (n *Node) LookUpSegment(now time.Time, name string, number uint64) *logpb.ReadResponse {
+// isAbsent reports whether the epoch of record cannot save target, and no earlier epoch has it in the window.
+func isAbsent(record metadata.StreamRecord, target Target) bool {
+	return target.Number < record.FirstNumber && !slices.ContainsFunc(record.Ranges, func(r metadata.EpochRange) bool {
+		lastNumber := r.GetLastWholeNumber()
+		if target.IsPart { // The parts of an abandoned segment stay.
+			lastNumber = r.GetLastNumber()
+		}
+		return r.Last > record.ExpiredThrough && findFirstNumberOfRange(r, record.ExpiredThrough) <= target.Number && target.Number <= lastNumber
+	})
+}
+
+// LookUpTarget returns what this server knows about target. The response has no body.
+func (n *Node) LookUpTarget(now time.Time, name string, target Target) *logpb.ReadResponse {
 	n.beginEvent(now)
-	if retained := n.retainedEntries[streamPosition{name, number}]; retained != nil && retained.durable {
+	if retained := n.listRetainedEntries(name, target.Number).selectTarget(target); retained != nil {
 		return newStoredResponse(now, retained)
 	}
 	s, response := n.streamsByName[name], &logpb.ReadResponse{}
 	if s == nil {
 		return response
 	}
-	stored := s.window.byPosition[number]
-	_, isInRange := s.record.FindRange(number)
-	switch {
+	entries := s.window.listEntries(s.window.byNumber[target.Number])
+	switch stored := entries.selectTarget(target); {
 	case stored != nil:
 		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
-	case number <= s.window.expiredThrough && s.detector.isCurrent(), number < s.record.FirstNumber && !isInRange:
+	case isAbsent(s.record, target) || s.isAfterLastPart(target, entries.getNewest()) || (s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
 		response.Status = logpb.ReadStatus_READ_STATUS_EXPIRED
-	case number >= s.getNextPosition() && s.isOpen() && s.detector.isTrusted():
+	case s.isAboveTail(target) && s.isOpen() && s.detector.isTrusted():
 		response.Status = logpb.ReadStatus_READ_STATUS_ABOVE_TAIL
 	}
 	response.Route = logpb.EncodeRoute(s.record)
 	return response
 }
 
-func newStoredResponse(now time.Time, stored *entry) *logpb.ReadResponse {
-	return &logpb.ReadResponse{
-		Status: logpb.ReadStatus_READ_STATUS_STORED, Segment: logpb.EncodeSegment(stored.SegmentRecord), AgeNanos: int64(now.Sub(stored.savedAt)),
+// selectTarget returns the entries that have target, or nil if one is missing.
+func (entries segmentEntries) selectTarget(target Target) segmentEntries {
+	if !target.IsPart && entries.isWhole() {
+		return entries
 	}
+	if e := entries.findPart(target.PartIndex); target.IsPart && e != nil {
+		return segmentEntries{e}
+	}
+	return nil
+}
+
+// isAfterLastPart reports whether target is a part that its closed or abandoned segment does not have. newest is the
+// newest served entry of that segment, or nil.
+func (s *stream) isAfterLastPart(target Target, newest *entry) bool {
+	if !target.IsPart || newest == nil || target.PartIndex < max(newest.PartCount, 1) {
+		return false
+	}
+	if newest.Open == nil {
+		return true
+	}
+	own, _ := s.record.FindRange(newest.GetPosition())
+	_, isContinued := s.record.FindRange(newest.GetPosition() + 1)
+	return own.Last == newest.GetPosition() && !isContinued && target.Number < s.record.FirstNumber
+}
+
+// hasExpired reports whether this server has expired an entry that target needs. newest is as in isAfterLastPart.
+func (s *stream) hasExpired(target Target, newest *entry) bool {
+	through := s.window.expiredThrough
+	return target.Number < s.window.findFirstNumber(through) || (!target.IsPart && newest != nil && newest.GetStartPosition() <= through)
+}
+
+func (s *stream) isAboveTail(target Target) bool {
+	isSavedPart := target.IsPart && s.hasOpenSegment() && target.Number == s.tail.Number && target.PartIndex < s.tail.PartCount
+	return target.Number >= s.getNextNumber() && !isSavedPart
+}
+
+func newStoredResponse(now time.Time, stored segmentEntries) *logpb.ReadResponse {
+	newest := stored.getNewest()
+	response := &logpb.ReadResponse{
+		Status: logpb.ReadStatus_READ_STATUS_STORED, Segment: logpb.EncodeSegment(newest.SegmentRecord), AgeNanos: int64(now.Sub(newest.savedAt)),
+	}
+	for _, earlier := range stored[:len(stored)-1] {
+		response.EarlierEntries = append(response.EarlierEntries, logpb.EncodeSegment(earlier.SegmentRecord))
+	}
+	return response
 }
 
 // DescribeStream returns the route and the state of repair, and with listSegments also the intact
-// segments in ascending order.
+// entries and whole segments.
 func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *logpb.DescribeResponse {
 	n.beginEvent(now)
 	s := n.streamsByName[name]
@@ -69,13 +124,22 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *lo
 	if s.role != roleNone {
 		response.MissingCount = int64(len(s.repair.listMissing()))
 	}
-	if listSegments {
-		for _, number := range slices.Sorted(maps.Keys(s.window.byPosition)) {
-			if stored := s.window.byPosition[number]; stored.isIntact() {
-				response.Segments = append(response.Segments, logpb.EncodeSegment(stored.SegmentRecord))
-			}
+	if !listSegments {
+		return response
+	}
+	var positions []uint64
+	for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
+		intact := slices.DeleteFunc(s.window.listEntries(s.window.byNumber[number]), func(e *entry) bool { return !e.isIntact() })
+		for _, e := range intact {
+			positions = append(positions, e.GetPosition())
+		}
+		if intact.isWhole() {
+			closing := intact.getNewest().SegmentRecord
+			closing.Parts = nil
+			response.Segments = append(response.Segments, logpb.EncodeSegment(closing))
 		}
 	}
+	response.StoredRanges = newPositionRanges(positions)
 	return response
 }
 

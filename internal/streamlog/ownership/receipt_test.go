@@ -39,7 +39,7 @@ func readTakeoverTailAfterCrash(t *testing.T, holderIndex int, injectDiskFault f
 	holders[holderIndex].residue = disk{} // A power loss drops the unfinished writes.
 	holders[holderIndex].crashProcess(0)
 	sim.runFor(time.Second)
-	return holders[holderIndex].node.LookUpSegment(sim.now, streamName, number).Status
+	return holders[holderIndex].lookUpSegment(number).Status
 }
 
 func TestRestartedOwnerServesTheSegmentOfATakeoverAlone(t *testing.T) {
@@ -66,12 +66,12 @@ func TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered(t *testing.T) {
 		t.Fatalf("retry has number %d and problem %v, expected 2 or 503 broadcast-interrupted", outcome.Number, outcome.Problem)
 	}
 	for _, holder := range sim.listHolders() {
-		if actual := holder.node.LookUpSegment(sim.now, streamName, 1).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
+		if actual := holder.lookUpSegment(1).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
 			t.Fatalf("status of number 1 at %s = %v, expected it to be stored", holder.member.ID, actual)
 		}
 	}
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual := owner.node.LookUpSegment(sim.now, streamName, 2).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
+		if actual := owner.lookUpSegment(2).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
 			t.Errorf("status of number 2 = %v, expected it to be stored", actual)
 		}
 	})

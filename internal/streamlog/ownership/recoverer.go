@@ -130,7 +130,7 @@ func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailRep
 	if answer.Newest != nil {
 		report.newest = rc.newRecoveredEntry(logpb.DecodeSegment(answer.Newest), body)
 		report.storedKey = report.newest.getKey()
-		if len(body) == 0 {
+		if len(body) != report.newest.GetBodySize() {
 			if !isRecovering {
 				return
 			}

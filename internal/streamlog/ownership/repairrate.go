@@ -56,7 +56,7 @@ func (r *repairRates) getSharedBytes() int64 {
 // estimateEntrySize returns the mean size of the stored segments, or the size of the tail if there are none.
 func (w *window) estimateEntrySize() float64 {
 	if len(w.entries) == 0 {
-		return float64(w.stream.tail.Size)
+		return float64(w.stream.tail.GetBodySize())
 	}
 	return float64(w.byteCount) / float64(len(w.entries))
 }

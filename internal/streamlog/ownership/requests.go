@@ -13,7 +13,7 @@ import (
 
 const (
 	maxQueuedRequests = 32
-	// maxWindowEntries bounds the index of one stream. It allows about 100 segments a second.
+	// maxWindowEntries bounds the index of one stream. It allows about 100 entries a second.
 	maxWindowEntries = 32_000
 )
 
@@ -36,6 +36,10 @@ type Request struct {
 	ContentType string
 	Body        []byte
 	Digest      segment.Digest
+	// Checksum is unused in a part.
+	Checksum segment.Checksum
+	// Part, unless nil, makes Duration, Body and Digest those of one part of the segment.
+	Part *PartUpload
 	// UnusedIndexCount is the number of indexes directly below Index that are skipped without a discontinuity.
 	UnusedIndexCount uint64
 	// Run, unless zero, replaces BroadcastID.
@@ -50,7 +54,8 @@ type Request struct {
 
 // isOriginOf reports whether a request with the same ID has created saved.
 func (r *Request) isOriginOf(saved metadata.SegmentRecord) bool {
-	return r.ID != 0 && r.ID == saved.RequestID
+	part, found := saved.FindPart(r.Part.GetIndex())
+	return found && r.ID != 0 && r.ID == part.RequestID
 }
 
 // Outcome is the answer to a Request.
@@ -63,8 +68,10 @@ type Outcome struct {
 	NeedsKey bool
 	Problem  *api.Problem
 	Number   uint64
-	// Created is true if a request with the same ID saved the segment.
+	// Created is true if a request with the same ID saved the upload.
 	Created bool
+	// Whole is set if Created is true, the upload has closed its segment, and this server has all of that in memory.
+	Whole *segment.Segment
 }
 
 type queuedRequest struct {
@@ -98,7 +105,7 @@ func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
 	}
 }
 
-// SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of Index.
+// SubmitRequest queues request. Concurrent uploads of one broadcast are saved in the order of their uploadID.
 func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
@@ -110,14 +117,14 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 		request.Respond(Outcome{Record: s.record})
 		return
 	}
-	position := slices.IndexFunc(s.requests.queued, func(queued *queuedRequest) bool {
-		return !request.End && !request.Open && request.Run.Name == 0 && queued.BroadcastID == request.BroadcastID && queued.Index > request.Index &&
-			queued.assigned == entryKey{}
+	index := slices.IndexFunc(s.requests.queued, func(queued *queuedRequest) bool {
+		return !request.End && !request.Open && request.Run.Name == 0 && queued.BroadcastID == request.BroadcastID &&
+			request.getUploadID().precedes(queued.getUploadID()) && queued.assigned == entryKey{}
 	})
-	if position < 0 {
-		position = len(s.requests.queued)
+	if index < 0 {
+		index = len(s.requests.queued)
 	}
-	s.requests.queued = slices.Insert(s.requests.queued, position, &queuedRequest{Request: request, arrivedAt: now})
+	s.requests.queued = slices.Insert(s.requests.queued, index, &queuedRequest{Request: request, arrivedAt: now})
 	n.endEvent(s)
 }
 
@@ -133,25 +140,31 @@ func (q *requestQueue) advanceRequests() {
 		s.activity.observeUpload(&request.Request)
 		expired := q.isExpired(request)
 		if expired {
-			problem := cmp.Or(s.node.ExplainBlockedRecovery(s.name), s.node.ExplainDiskFaults(s.name),
+			problem := cmp.Or(q.explainMissingPredecessor(request), s.node.ExplainBlockedRecovery(s.name), s.node.ExplainDiskFaults(s.name),
 				newUnavailable("stream %q has no working pair of servers yet", s.name))
 			request.Respond(Outcome{Record: s.record, Problem: problem})
 		}
 		return expired
 	})
-	for len(q.queued) > 0 {
-		request := q.queued[0]
+	for index := q.findFirstReady(); index >= 0; index = q.findFirstReady() {
+		request := q.queued[index]
 		outcome := q.processRequest(request)
 		if outcome == nil {
-			return
+			break
 		}
-		q.queued = slices.Delete(q.queued, 0, 1)
+		q.queued = slices.Delete(q.queued, index, index+1)
 		if !outcome.NeedsKey && q.needsConfirmation(request, outcome) {
 			q.deferRequest(request)
 			continue
 		}
 		outcome.Record = s.record
 		request.Respond(*outcome)
+	}
+	if len(q.queued) > 0 && s.isVacant() { // Another server may have got the predecessor of a part.
+		s.access.ensureRecentRecord()
+	}
+	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
+		s.appender.closeShort()
 	}
 }
 
@@ -162,7 +175,7 @@ func (q *requestQueue) isCutOff() bool {
 	return s.role == roleOwner && s.coordinator.transition != nil && s.detector.hasPartnerFailed() && s.coordinator.isMetadataSilent()
 }
 
-// processRequest returns the outcome of the first queued request, or nil if it must wait.
+// processRequest returns the outcome of the first ready request, or nil if it must wait.
 func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 	s := q.stream
 	switch {
@@ -172,12 +185,12 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 		return nil // This server has restarted, and the next epoch is on its way.
 	case s.role != roleOwner && !s.isVacant():
 		return &Outcome{Redirected: true}
-	case request.assigned == entryKey{} && request.IsKeyCurrent != nil && !request.IsKeyCurrent(cmp.Or(s.roleRevision, s.record.Revision)):
+	case !q.hasCurrentKey(request):
 		if s.access.swap != nil { // It may start the broadcast of request, which the record must show before a cancellation.
 			return nil
 		}
 		return &Outcome{NeedsKey: true}
-	case s.role == roleOwner && (!s.detector.isTrusted() || s.appender.receiptWriteCount > 0):
+	case s.role == roleOwner && (!s.detector.isTrusted() || (s.appender.receiptWriteCount > 0 && !q.isNextPart(&request.Request))):
 		return nil
 	case request.End:
 		if !q.takesStreamOffline(&request.Request) {
@@ -207,27 +220,64 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 		}
 		return &Outcome{Problem: problem}
 	}
-	if request.BroadcastID == s.record.BroadcastID && s.getNextPosition() <= s.record.Ceiling && !s.coordinator.isDomainMoveDue() {
-		q.rateLimit = q.chargeUpload(&request.Request)
-		s.appender.startSave(&request.Request)
-		request.assigned = s.appender.pending.getKey()
+	if request.BroadcastID == s.record.BroadcastID && s.appender.canStartEntry() {
+		q.startSave(request)
 	}
 	return nil
 }
 
-// matchRetry returns the outcome of an upload whose index is saved and in the window.
+func (q *requestQueue) hasCurrentKey(request *queuedRequest) bool {
+	return request.assigned != entryKey{} || request.IsKeyCurrent == nil || request.IsKeyCurrent(cmp.Or(q.stream.roleRevision, q.stream.record.Revision))
+}
+
+// startSave starts the next entry for request, which checkUpload accepts.
+func (q *requestQueue) startSave(request *queuedRequest) {
+	switch a := &q.stream.appender; {
+	case q.stream.hasOpenSegment() && !q.isNextPart(&request.Request):
+		a.closeShort()
+	case request.Part != nil:
+		q.startParts(request)
+	default:
+		record := a.buildWholeEntry(&request.Request)
+		q.assignRequest(request, record)
+		a.startEntry(record, request.Body)
+	}
+}
+
+func (q *requestQueue) assignRequest(request *queuedRequest, record metadata.SegmentRecord) {
+	q.rateLimit, request.assigned = q.chargeUpload(&request.Request), entryKey{record.Epoch, record.GetPosition()}
+}
+
+// findUpload returns the saved entry that has the part of request, or that closes its whole segment.
+func (q *requestQueue) findUpload(request *Request) (saved metadata.SegmentRecord, digest segment.Digest, found bool) {
+	w := &q.stream.window
+	candidates := []metadata.SegmentRecord{q.stream.tail}
+	for _, e := range w.listEntries(w.byUpload[uploadKey{request.BroadcastID, request.Index}]) {
+		candidates = append(candidates, e.SegmentRecord)
+	}
+	for _, saved := range slices.Backward(candidates) {
+		part, hasPart := saved.FindPart(request.Part.GetIndex())
+		switch {
+		case saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.GetPosition() <= w.expiredThrough:
+		case request.Part == nil && saved.Open == nil:
+			return saved, saved.Digest, true
+		case request.Part != nil && hasPart:
+			return saved, part.Digest, true
+		}
+	}
+	return metadata.SegmentRecord{}, segment.Digest{}, false
+}
+
+// matchRetry returns the outcome of an upload that is saved and in the window.
 func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 	s := q.stream
-	saved := s.tail
-	if stored := s.window.byUpload[uploadKey{request.BroadcastID, request.Index}]; stored != nil {
-		saved = stored.SegmentRecord
-	}
-	if saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.GetPosition() <= s.window.expiredThrough {
+	saved, digest, found := q.findUpload(&request.Request)
+	if !found {
 		return nil
 	}
-	if saved.Digest != request.Digest {
+	if digest != request.Digest {
 		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
-			"index %d of broadcast %q is saved with other bytes", request.Index, request.BroadcastID)}
+			"%s of broadcast %q is saved with other bytes", request.describeUpload(), request.BroadcastID)}
 	}
 	isAssigned := request.assigned == entryKey{saved.Epoch, saved.GetPosition()}
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
@@ -236,7 +286,11 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 			request.retainedAt = cmp.Or(request.retainedAt, s.node.now)
 		}
 	}
-	return &Outcome{Number: saved.GetPosition(), Created: isAssigned || request.isOriginOf(saved)}
+	outcome := &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
+	if whole := s.appender.newestWhole; outcome.Created && (request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
+		outcome.Whole = whole
+	}
+	return outcome
 }
 
 // checkUpload returns the reason why a new upload must not be saved, or nil.
@@ -252,19 +306,24 @@ func (q *requestQueue) checkUpload(request *Request) *api.Problem {
 		if problem := q.checkReplacement(); problem != nil && !q.supersedesRun(request) {
 			return problem
 		}
-	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index:
+	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index && !q.isNextPart(request):
 		if q.mayBeMissing(request) {
 			return newUnavailable("the window of stream %q is being repaired", s.name)
 		}
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
-			"index %d of broadcast %q was passed over or has expired; the last index is %d", request.Index, request.BroadcastID, s.tail.Index)
+			"%s of broadcast %q was passed over or has expired; the last index is %d", request.describeUpload(), request.BroadcastID, s.tail.Index)
+	}
+	if request.Part.GetIndex() > 0 && q.isNextPart(request) {
+		if problem := q.checkSegmentLimits(s.tail.Info, request); problem != nil {
+			return problem
+		}
 	}
 	if problem := q.checkRates(request); problem != nil {
 		return problem
 	}
 	if len(s.window.entries) >= maxWindowEntries {
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded,
-			"the window of stream %q has reached its limit of %d segments", s.name, maxWindowEntries).WithRetryAfter(time.Second)
+			"the window of stream %q has reached its limit of %d entries", s.name, maxWindowEntries).WithRetryAfter(time.Second)
 	}
 	return nil
 }
@@ -288,8 +347,8 @@ func (q *requestQueue) checkReplacement() *api.Problem {
 	return newUnavailable("another broadcast of stream %q may resume within %v", s.name, wait).WithRetryAfter(wait)
 }
 
-// mayBeMissing reports whether request may be saved under a number that this server still lacks.
-// That number would be above those of all lower indexes of its broadcast.
+// mayBeMissing reports whether request may be saved at a position that this server still lacks.
+// That position would be above those of all earlier uploads of its broadcast.
 func (q *requestQueue) mayBeMissing(request *Request) bool {
 	s := q.stream
 	missing := s.repair.listMissing()
@@ -297,7 +356,8 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 		return false
 	}
 	isAboveMissing := func(saved metadata.SegmentRecord) bool {
-		return saved.BroadcastID == request.BroadcastID && saved.Index < request.Index && saved.GetPosition() >= missing[len(missing)-1].position
+		return saved.BroadcastID == request.BroadcastID && getLastUploadID(saved).precedes(request.getUploadID()) &&
+			saved.GetPosition() >= missing[len(missing)-1].position
 	}
 	for _, e := range s.window.byPosition {
 		if isAboveMissing(e.SegmentRecord) {
@@ -307,9 +367,17 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 	return !isAboveMissing(s.tail)
 }
 
-// findBroadcastChange returns the request that starts or ends a broadcast, or nil. The timeout of
-// a broadcast appears as a request to end it.
+// findBroadcastChange is findRequestedChange once the open segment is closed, which only its own broadcast can do.
 func (q *requestQueue) findBroadcastChange() *Request {
+	if q.stream.hasOpenSegment() {
+		return nil
+	}
+	return q.findRequestedChange()
+}
+
+// findRequestedChange returns the request that starts or ends a broadcast, or nil. The timeout of
+// a broadcast appears as a request to end it.
+func (q *requestQueue) findRequestedChange() *Request {
 	s := q.stream
 	if (s.role != roleOwner && !s.isVacant()) || s.appender.pending != nil {
 		return nil
@@ -317,13 +385,14 @@ func (q *requestQueue) findBroadcastChange() *Request {
 	if s.role == roleOwner && s.record.BroadcastID != "" && hasEnded(s.record, s.record.BroadcastID) { // A restore has added the end.
 		return &Request{End: true}
 	}
-	if len(q.queued) == 0 {
+	index := q.findFirstReady()
+	if index < 0 {
 		if s.record.Live && !s.node.now.Before(s.activity.getTimeoutAt()) {
 			return &Request{End: true}
 		}
 		return nil
 	}
-	request := &q.queued[0].Request
+	request := &q.queued[index].Request
 	isCurrent := request.BroadcastID == s.record.BroadcastID
 	if (request.End && q.takesStreamOffline(request)) || (!request.End && !isCurrent && q.checkUpload(request) == nil) {
 		return request

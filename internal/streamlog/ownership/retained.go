@@ -18,7 +18,10 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) boo
 	unrecorded := make(map[string][]metadata.SegmentRecord)
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
-		if (s == nil || !s.repair.isRepairSource(retained.getKey())) && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
+		// One server must have all entries of a segment, so the last one decides for the others too.
+		last := n.retainedSegments[streamNumber{key.stream, retained.Number}]
+		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && last.Open == nil && s.repair.isRepairSource(last.getKey())
+		if !isRecorded && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
 		}
 	}
@@ -90,6 +93,25 @@ func (n *Node) RetainSegment(now time.Time, name string, record metadata.Segment
 	copied.savedAt = now.Add(-Retention)
 	s.window.storeEntry(copied, body)
 	s.window.markSaved(now, copied.getKey())
-	n.retainedEntries[key] = s.window.entries[copied.getKey()]
+	n.retainEntry(name, s.window.entries[copied.getKey()])
 	n.endEvent(s)
+}
+
+type streamNumber struct {
+	stream string
+	number uint64
+}
+
+func (n *Node) retainEntry(stream string, e *entry) {
+	n.retainedEntries[streamPosition{stream, e.GetPosition()}] = e
+	if key := (streamNumber{stream, e.Number}); e.isNewerThan(n.retainedSegments[key]) {
+		n.retainedSegments[key] = e
+	}
+}
+
+// listRetainedEntries returns the durable entries of a segment of an earlier generation.
+func (n *Node) listRetainedEntries(stream string, number uint64) segmentEntries {
+	return collectEntries(n.retainedSegments[streamNumber{stream, number}], func(position uint64) *entry {
+		return n.retainedEntries[streamPosition{stream, position}]
+	})
 }

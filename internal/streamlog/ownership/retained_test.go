@@ -11,7 +11,7 @@ import (
 // listServersWithNumber returns the running servers that serve number.
 func (sim *simulation) listServersWithNumber(number uint64) []*server {
 	return slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool {
-		return s.node == nil || s.node.LookUpSegment(sim.now, streamName, number).Segment == nil
+		return s.node == nil || s.lookUpSegment(number).Segment == nil
 	})
 }
 

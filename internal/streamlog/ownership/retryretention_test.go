@@ -13,7 +13,7 @@ func (sim *simulation) expectWholeWindow(t *testing.T, acknowledgedAt time.Time)
 	t.Helper()
 	sim.runFor(acknowledgedAt.Add(segment.WindowDuration).Sub(sim.now))
 	for _, holder := range sim.listHolders() {
-		if actual := holder.node.LookUpSegment(sim.now, streamName, 1).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
+		if actual := holder.lookUpSegment(1).Status; actual != logpb.ReadStatus_READ_STATUS_STORED {
 			t.Errorf("status at %s 300 s after the acknowledgement of the retry = %v, expected the segment", holder.member.ID, actual)
 		}
 	}

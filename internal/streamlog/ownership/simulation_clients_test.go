@@ -27,7 +27,10 @@ type broadcaster struct {
 	runCount     int
 	index        uint64
 	variant      int
-	target       *server
+	// partIndex is the oldest unacknowledged part of index. hasDropped marks its part 0 as a discontinuity.
+	partIndex  int
+	hasDropped bool
+	target     *server
 	// side, unless nil, has the only servers that the broadcaster reaches.
 	side []*server
 	// attempt identifies the request that the broadcaster waits for.
@@ -57,7 +60,9 @@ func (b *broadcaster) scheduleUpload(delay time.Duration) {
 	})
 }
 
-func (b *broadcaster) startNewBroadcast() { b.runCount, b.index = b.runCount+1, 0 }
+func (b *broadcaster) startNewBroadcast() {
+	b.runCount, b.index, b.partIndex, b.hasDropped = b.runCount+1, 0, 0, false
+}
 
 func (b *broadcaster) sendUpload() {
 	sim := b.sim
@@ -67,10 +72,14 @@ func (b *broadcaster) sendUpload() {
 	case b.drawDeviation(0.01):
 		b.startNewBroadcast()
 	case b.drawDeviation(0.05):
-		b.index++
+		b.index, b.partIndex, b.hasDropped = b.index+1, 0, b.partIndex > 0 // Otherwise it forgets the header.
 	case b.drawDeviation(0.2):
 		b.variant++
 	case b.drawDeviation(0.2):
+		if sim.hasParts {
+			b.retryOldPart()
+			break
+		}
 		b.submitUpload(b.target, uint64(sim.random.Int64N(int64(b.index)+1)), 0, func(ownership.Outcome) {})
 	}
 	target := b.target
@@ -80,6 +89,10 @@ func (b *broadcaster) sendUpload() {
 	b.target = sim.drawServer() // The target after a timeout.
 	b.scheduleUpload(clientTimeout)
 	attempt := b.attempt
+	if sim.hasParts && (b.partIndex > 0 || b.index%7 != 6) {
+		b.submitParts(target)
+		return
+	}
 	b.submitUpload(target, b.index, b.variant, func(outcome ownership.Outcome) {
 		if b.attempt == attempt {
 			b.handleOutcome(target, outcome)
@@ -95,7 +108,7 @@ func (b *broadcaster) handleOutcome(target *server, outcome ownership.Outcome) {
 		target.scheduleCall(0, func(node *ownership.Node) { node.InspectStream(b.sim.now, streamName) })
 		b.target, delay = b.sim.findServer(outcome.Record.Owner.ID), b.sim.drawDuration(100*time.Millisecond)
 	case outcome.Problem == nil, outcome.Problem.Type == api.ProblemContentConflict, outcome.Problem.Type == api.ProblemIndexPassed:
-		b.target, b.index, b.variant = target, b.index+1, 0
+		b.target, b.index, b.variant, b.partIndex = target, b.index+1, 0, 0
 	case outcome.Problem.Type == api.ProblemBroadcastInterrupted && b.isPersistent:
 		b.target = target
 	case outcome.Problem.Type == api.ProblemBroadcastEnded,
@@ -146,7 +159,7 @@ func (sim *simulation) startReader() {
 		if !s.isRunning() {
 			continue
 		}
-		switch response := s.node.LookUpSegment(sim.now, streamName, number); response.Status {
+		switch response := s.lookUpSegment(number); response.Status {
 		case logpb.ReadStatus_READ_STATUS_STORED:
 			if body, isReadable := s.readBody(response); isReadable {
 				sim.checkExposure(s, number, body)
@@ -162,5 +175,8 @@ func (sim *simulation) startReader() {
 		}
 	}
 	sim.checkRecord(number)
+	if sim.hasParts {
+		sim.readParts()
+	}
 	sim.scheduleEvent(sim.drawDuration(time.Second), sim.startReader)
 }

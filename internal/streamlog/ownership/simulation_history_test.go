@@ -20,6 +20,8 @@ type exposure struct {
 	number uint64
 	body   string
 	at     time.Time
+	// windowAt starts the window. It precedes at if a late read is the first exposure.
+	windowAt time.Time
 }
 
 type content struct {
@@ -44,19 +46,22 @@ type history struct {
 	provedAt            time.Time
 	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
 	jumpedOwners map[uint64]metadata.Holder
+	partHistory
 }
 
 func newHistory() history {
 	return history{
 		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
 		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
-		jumpedOwners: make(map[uint64]metadata.Holder),
+		jumpedOwners: make(map[uint64]metadata.Holder), partHistory: newPartHistory(),
 	}
 }
 
 func (h *history) recordWrite(s *server, entry segmentlog.Entry) {
-	if key := (content{entry.Number, string(entry.Body)}); !slices.Contains(h.writers[key], s.member.ID) {
-		h.writers[key] = append(h.writers[key], s.member.ID)
+	for _, key := range listContents(entry) {
+		if !slices.Contains(h.writers[key], s.member.ID) {
+			h.writers[key] = append(h.writers[key], s.member.ID)
+		}
 	}
 }
 
@@ -68,10 +73,14 @@ func (sim *simulation) checkExposure(s *server, number uint64, body string) {
 		return
 	}
 	sim.logEvent("%s exposes number %d as %q", s.member.ID, number, body)
-	sim.byNumber[number] = &exposure{number, body, sim.now}
+	sim.byNumber[number] = &exposure{number, body, sim.now, sim.now}
 	sim.exposures = append(sim.exposures, sim.byNumber[number])
 	sim.newestNumber = max(sim.newestNumber, number)
-	if writers := sim.writers[content{number, body}]; len(writers) < 2 {
+	written := content{number, body}
+	if isPartBody(body) {
+		written = sim.checkWholeOfParts(s, number, body)
+	}
+	if writers := sim.writers[written]; len(writers) < 2 {
 		sim.reportViolation("not saved twice: %s exposes number %d, which only %v have written", s.member.ID, number, writers)
 	}
 	upload, _, _ := strings.Cut(body, ":")
@@ -87,7 +96,7 @@ func (sim *simulation) checkExposure(s *server, number uint64, body string) {
 // checkRejection checks a 409 that allows the broadcaster to send the same bytes as another upload.
 func (sim *simulation) checkRejection(s *server, upload string) {
 	sim.rejectedUploads[upload] = true
-	if exposed := sim.byNumber[sim.byUpload[upload]]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+	if exposed := sim.byNumber[sim.byUpload[upload]]; exposed != nil && sim.now.Sub(exposed.windowAt) <= segment.WindowDuration && !sim.isLossUnlimited {
 		sim.reportViolation("false rejection: %s rejects upload %s, which has number %d", s.member.ID, upload, exposed.number)
 	}
 }
@@ -118,6 +127,7 @@ func (sim *simulation) checkOrder(info segment.Info) {
 
 func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 	sim.provedAt = sim.now
+	sim.checkPartProof(s, proof)
 	if proof.NewestNumber >= sim.newestNumber {
 		return
 	}
@@ -131,13 +141,15 @@ func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 
 // mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
 func (sim *simulation) mayBeLost(number uint64) bool {
-	_, found := sim.record.FindRange(number)
-	_, isUnresolved := metadata.StreamRecord{Ranges: sim.unresolvedRanges}.FindRange(number)
+	mayClose := func(r metadata.EpochRange) bool {
+		return r.GetFirstNumber() <= number && (number < r.GetLastNumber() || number == r.GetLastNumber() && !r.EndsOpen)
+	}
+	found, isUnresolved := slices.ContainsFunc(sim.record.Ranges, mayClose), slices.ContainsFunc(sim.unresolvedRanges, mayClose)
 	return number <= sim.numberFloor || (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
 }
 
 func (sim *simulation) checkExpiry(witness string, number uint64) {
-	if exposed := sim.byNumber[number]; exposed != nil && sim.now.Sub(exposed.at) <= segment.WindowDuration && !sim.isLossUnlimited {
+	if exposed := sim.byNumber[number]; exposed != nil && sim.now.Sub(exposed.windowAt) <= segment.WindowDuration && !sim.isLossUnlimited {
 		sim.reportViolation("early expiry: %s says that number %d is gone after %v", witness, number, sim.now.Sub(exposed.at))
 	}
 }
@@ -149,7 +161,7 @@ func (sim *simulation) checkNotSaved(witness string, number uint64) {
 }
 
 func (sim *simulation) checkRecord(number uint64) {
-	switch classification := ownership.ClassifyNumber(sim.record, number); {
+	switch classification := ownership.ClassifyTarget(sim.record, ownership.Target{Number: number}); {
 	case !sim.isStoreUsable() || number <= sim.numberFloor:
 	case errors.Is(classification, segment.ErrExpired):
 		sim.checkExpiry("the record", number)
@@ -158,20 +170,30 @@ func (sim *simulation) checkRecord(number uint64) {
 	}
 }
 
-func (s *server) readBody(response *logpb.ReadResponse) (string, bool) {
-	stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: response.Segment.Epoch, Number: response.Segment.Number}]
-	return string(stored.Body), found
+func (s *server) lookUpSegment(number uint64) *logpb.ReadResponse {
+	return s.node.LookUpTarget(s.sim.now, streamName, ownership.Target{Number: number})
+}
+
+func (s *server) readBody(response *logpb.ReadResponse) (body string, isReadable bool) {
+	for _, record := range response.ListEntries() {
+		stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.GetPosition()}]
+		if !found {
+			return "", false
+		}
+		body += string(stored.Body)
+	}
+	return body, true
 }
 
 // findUnrepaired returns a segment of the window that the holders do not both serve, or nil.
 func (sim *simulation) findUnrepaired() *exposure {
 	for _, exposed := range sim.exposures {
-		if sim.isLossUnlimited || exposed.number <= sim.numberFloor || sim.now.Sub(exposed.at) > segment.WindowDuration {
+		if sim.isLossUnlimited || exposed.number <= sim.numberFloor || sim.now.Sub(exposed.windowAt) > segment.WindowDuration {
 			continue
 		}
 		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {
 			s := sim.findServer(id)
-			response := s.node.LookUpSegment(sim.now, streamName, exposed.number)
+			response := s.lookUpSegment(exposed.number)
 			if response.Segment == nil {
 				return exposed
 			}
@@ -180,7 +202,7 @@ func (sim *simulation) findUnrepaired() *exposure {
 			}
 		}
 	}
-	return nil
+	return sim.findUnrepairedPart()
 }
 
 // checkRecovery checks that saves, proofs and two copies of the window return after the faults.

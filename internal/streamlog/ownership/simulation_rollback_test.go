@@ -133,7 +133,7 @@ func (sim *simulation) restoreStore() {
 func (sim *simulation) repairUnrecorded() {
 	for _, source := range slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s.node == nil }) {
 		for _, record := range source.node.ListUnrecorded(func(string, uint64) bool { return false })[streamName] {
-			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.Number}]
+			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.GetPosition()}]
 			for _, id := range source.node.RankRetainers(streamName)[:2] {
 				if found {
 					sim.findServer(id).scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.RetainSegment(sim.now, streamName, record, stored.Body) })
@@ -149,7 +149,7 @@ func (sim *simulation) checkEarlierGeneration() {
 	hasSingleCopy := func(exposed *exposure) bool {
 		copyCount := 0
 		for _, s := range sim.servers {
-			if response := s.node.LookUpSegment(sim.now, streamName, exposed.number); response.Segment != nil {
+			if response := s.lookUpSegment(exposed.number); response.Segment != nil {
 				if body, isReadable := s.readBody(response); isReadable {
 					sim.checkExposure(s, exposed.number, body)
 					copyCount++

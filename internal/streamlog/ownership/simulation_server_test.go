@@ -88,7 +88,7 @@ func (s *server) startProcess() {
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
-		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries, HeldStreams: s.heldStreams,
+		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries, HeldStreams: s.heldStreams, MaxSegmentBytes: maxSegmentBytes,
 	})
 	if err != nil {
 		panic(err)
@@ -293,6 +293,7 @@ func (s *server) ReportEpoch(_ metadata.StreamRecord, reason ownership.Reason) {
 func (s *server) PublishSegment(_ cluster.StreamLocation, saved *segment.Segment) {
 	s.sim.checkExposure(s, saved.Number, string(saved.Body))
 	s.sim.checkOrder(saved.Info)
+	s.sim.checkPublishedSums(saved)
 	s.sim.maxSavedAtError = max(s.sim.maxSavedAtError, saved.SavedAt.Sub(s.sim.byNumber[saved.Number].at))
 }
 

@@ -69,6 +69,8 @@ type simulation struct {
 	faults
 	history
 
+	// hasParts makes the broadcasters upload parts.
+	hasParts     bool
 	stopped      bool // The broadcasters have stopped.
 	trace        []string
 	reasonCounts map[ownership.Reason]int
@@ -81,7 +83,7 @@ func newSimulation(seed uint64, regionCount, serverCount int) *simulation {
 	start := time.Now() // Only differences of its monotonic reading matter.
 	sim := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), startedAt: start, now: start,
-		history: newHistory(), reasonCounts: make(map[ownership.Reason]int),
+		hasParts: seed&partsSeedBit != 0, history: newHistory(), reasonCounts: make(map[ownership.Reason]int),
 	}
 	sim.maxDelay = 100 * time.Millisecond
 	for index := range serverCount {

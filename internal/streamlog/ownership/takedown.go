@@ -7,11 +7,11 @@ import (
 )
 
 // BuildTakedownRecord returns the retired successor of record, without a window. It needs no seal,
-// because it closes every number that the holders may still assign.
+// because it closes every number and position that the holders may still assign.
 func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
 	confirmPresumedEnd(&record)
 	endBroadcast(&record)
-	lastNumber := max(record.Ceiling+1, record.FirstNumber) - 1
+	lastNumber := max(record.Ceiling+1, record.GetFirstPosition()) - 1
 	return metadata.StreamRecord{
 		Stream: record.Stream, Retired: true, Epoch: record.Epoch + 1, EndedBroadcasts: record.EndedBroadcasts,
 		Ceiling: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,

@@ -15,20 +15,25 @@ const (
 	maxSequenceJump = 2 * maxReservedCount
 )
 
-// buildTimeline returns the timeline of next, the successor of s.tail.
-func (a *appender) buildTimeline(next metadata.SegmentRecord) segment.Timeline {
+// beginTimeline returns the timeline of next, the successor of the tail, whose first upload lasts duration. The peaks omit next.
+func (a *appender) beginTimeline(next segment.Info, duration time.Duration) segment.Timeline {
 	s := a.stream
 	peaks := s.tail.DurationPeaks
-	if mayHaveNewerSegment(s.record, s.tail.Number) { // Viewers may have received skipped numbers.
+	if mayHaveNewerSegment(s.record, s.tail.GetPosition()) { // Viewers may have received skipped numbers.
 		peaks = peaks.AddSegment(next.Number-1, s.record.Playlist.MaxDuration)
 	}
+	next.Duration = duration
 	return segment.Timeline{
-		ProgramTimeNanos: computeProgramTime(s.node.now, s.tail.Info, next.Info).UnixNano(),
+		ProgramTimeNanos: computeProgramTime(s.node.now, s.tail.Info, next).UnixNano(),
 		SequenceOffset:   s.record.Playlist.SequenceOffset,
-		WindowStart:      max(s.tail.WindowStart, s.window.unlistedThrough+1, s.window.expiredThrough+1),
-		PeakBitrateBps:   computePeakBitrate(s.tail, next),
-		DurationPeaks:    peaks.AddSegment(next.Number, next.Duration),
+		WindowStart:      a.getWindowStart(),
+		DurationPeaks:    peaks,
 	}
+}
+
+func (a *appender) getWindowStart() uint64 {
+	w := &a.stream.window
+	return max(a.stream.tail.WindowStart, w.findFirstNumber(max(w.unlistedThrough, w.expiredThrough)))
 }
 
 // countDiscontinuities returns the DiscontinuityCount of next. Viewers may have received segments with the omitted
@@ -51,16 +56,14 @@ func computeProgramTime(now time.Time, previous, next segment.Info) time.Time {
 	return continued
 }
 
-// computePeakBitrate measures a segment of under half the duration of its predecessor together with that
+// computeBitrate measures a segment of under half the duration of its predecessor in the broadcast together with that
 // predecessor, because RFC 8216, 4.1, does not count it alone.
-func computePeakBitrate(previous, next metadata.SegmentRecord) (peakBps int64) {
+func computeBitrate(previous, next segment.Info) (bitrateBps int64) {
 	size, duration := next.Size, next.Duration
-	if previous.BroadcastID == next.BroadcastID {
-		if peakBps = previous.PeakBitrateBps; duration < previous.Duration/2 {
-			size, duration = size+previous.Size, duration+previous.Duration
-		}
+	if duration < previous.Duration/2 {
+		size, duration = size+previous.Size, duration+previous.Duration
 	}
-	return max(peakBps, int64(size)*8*int64(time.Second)/int64(max(duration, time.Millisecond)))
+	return int64(size) * 8 * int64(time.Second) / int64(max(duration, time.Millisecond))
 }
 
 // buildPlaylistState returns the state for next, the successor of s.record. duration is that expected of its segments.
@@ -69,7 +72,7 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 	if co.stream.activity.isFinalEndDue() && !next.Live {
 		state.FinalNumber = co.stream.tail.Number
 	}
-	isTailKnown := !mayHaveNewerSegment(next, tail.Number)
+	isTailKnown := !mayHaveNewerSegment(next, tail.GetPosition())
 	if isTailKnown {
 		state.MaxDuration = 0
 	}
@@ -79,12 +82,13 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 	state.MaxDuration = max(state.MaxDuration, segment.RoundDuration(duration))
 	state.SequenceOffset = max(state.SequenceOffset, tail.SequenceOffset)
 	if sequence := max(state.SequenceCeiling, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-state.SequenceOffset > sequence {
-		if tail.Number != 0 && isTailKnown {
+		// Positions that have run ahead of the numbers cause such a jump too, but a rolled-back disk may then hide segments.
+		if isFloor := next.FirstNumber > co.stream.record.Ceiling+1; isFloor && tail.Number != 0 && isTailKnown {
 			sequence = tail.GetMediaSequence() + 1
 		}
 		state.SequenceOffset = next.FirstNumber - sequence
 	}
-	state.SequenceCeiling = next.Ceiling - state.SequenceOffset
+	state.SequenceCeiling = next.Ceiling - next.PositionOffset - state.SequenceOffset
 	return state
 }
 
@@ -92,7 +96,7 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 func (a *appender) recordMaxDuration() {
 	s := a.stream
 	duration := segment.RoundDuration(s.tail.Duration)
-	if a.canUpdateBroadcast() && duration > s.record.Playlist.MaxDuration {
+	if a.canUpdateBroadcast() && s.tail.Open == nil && duration > s.record.Playlist.MaxDuration {
 		raised := s.record
 		raised.Playlist.MaxDuration = duration
 		s.access.updateRecord(raised)

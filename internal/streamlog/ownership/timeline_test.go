@@ -28,18 +28,18 @@ func TestProgramTimeFollowsTheMediaAndReturnsToTheClock(t *testing.T) {
 }
 
 func TestPeakBitrateCoversTheBroadcast(t *testing.T) {
-	var previous metadata.SegmentRecord
+	s := newTestStream()
 	for _, step := range []struct {
 		broadcastID string
 		size        int
 		duration    time.Duration
 		expectedBps int64
 	}{{"a", 1000, 2 * time.Second, 4000}, {"a", 500, 1960 * time.Millisecond, 4000}, {"a", 600, 40 * time.Millisecond, 4400}, {"b", 100, time.Second, 800}} {
-		next := metadata.SegmentRecord{BroadcastID: step.broadcastID, Info: segment.Info{Size: step.size, Duration: step.duration}}
-		if next.PeakBitrateBps = computePeakBitrate(previous, next); next.PeakBitrateBps != step.expectedBps {
+		next := s.appender.buildWholeEntry(&Request{BroadcastID: step.broadcastID, Body: make([]byte, step.size), Duration: step.duration})
+		if next.PeakBitrateBps != step.expectedBps {
 			t.Errorf("peak = %d bit/s, expected that of %+v", next.PeakBitrateBps, step)
 		}
-		previous = next
+		s.tail = next
 	}
 }
 
@@ -60,7 +60,7 @@ func TestMediaSequenceNumbersOmitTheJumpToANumberFloor(t *testing.T) {
 		if testCase.isUnresolved {
 			next.Ranges = []metadata.EpochRange{{First: 41, Last: ceiling, Unresolved: true}}
 		}
-		state := newStream(&Node{random: rand.New(rand.NewPCG(1, 1))}, "a").coordinator.buildPlaylistState(next, DefaultDuration)
+		state := newTestStream().coordinator.buildPlaylistState(next, DefaultDuration)
 		if actual := next.FirstNumber - state.SequenceOffset; actual != testCase.expected || state.SequenceCeiling != actual+ceiling {
 			t.Errorf("%s: media sequence numbers are %d to %d, expected %d and %d more", name, actual, state.SequenceCeiling, testCase.expected, ceiling)
 		}
@@ -74,3 +74,5 @@ func TestJumpWithConsecutiveMediaSequenceNumbersIsOneDiscontinuity(t *testing.T)
 		t.Errorf("countDiscontinuities = %d, expected 3", actual)
 	}
 }
+
+func newTestStream() *stream { return newStream(&Node{random: rand.New(rand.NewPCG(1, 1))}, "a") }

@@ -33,25 +33,26 @@ func (rc *recoverer) dateUnresolvedRanges() {
 	}
 }
 
-// buildUnresolvedRange returns the positions from first that the current epoch may have assigned.
+// buildUnresolvedRange returns the positions from the start of unused that the current epoch may have assigned.
 // The ceiling of a restored record may be outdated.
-func (rc *recoverer) buildUnresolvedRange(first uint64) metadata.EpochRange {
+func (rc *recoverer) buildUnresolvedRange(unused metadata.EpochRange) metadata.EpochRange {
 	s := rc.stream
 	hasReported := func(holder metadata.Holder) bool {
 		report := rc.recovery.tailReports[holder.ID]
 		return report != nil && report.hasEntries
 	}
 	return metadata.EpochRange{
-		Epoch: s.record.Epoch, First: first, Last: max(s.record.Ceiling, s.node.numberFloor), Unresolved: true, BroadcastID: s.record.BroadcastID,
+		Epoch: s.record.Epoch, First: unused.First, FirstOffset: unused.FirstOffset, Last: max(unused.Last, s.node.numberFloor),
+		Unresolved: true, BroadcastID: s.record.BroadcastID,
 		Owner: s.record.Owner.ID, Backup: s.record.Backup.ID,
 		Witnesses: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
 	}
 }
 
-// mayHaveNewerSegment reports whether an unresolved range of record has positions above tailPosition.
-// The newest saved position is then unknown.
-func mayHaveNewerSegment(record metadata.StreamRecord, tailPosition uint64) bool {
-	return slices.ContainsFunc(record.Ranges, func(r metadata.EpochRange) bool { return r.Unresolved && r.Last > tailPosition })
+// mayHaveNewerSegment reports whether an unresolved range of record ends above limit, which is
+// the position or the number of a saved entry.
+func mayHaveNewerSegment(record metadata.StreamRecord, limit uint64) bool {
+	return slices.ContainsFunc(record.Ranges, func(r metadata.EpochRange) bool { return r.Unresolved && r.Last > limit })
 }
 
 // findUnresolvedRange returns the first unresolved range of the window that isMatch accepts.
@@ -113,7 +114,7 @@ func (rc *recoverer) handleWitnessReport(from cluster.NodeID, epoch uint64, repo
 }
 
 func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
-	return record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
+	return request.Part == nil && record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
 }
 
 // resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
@@ -141,8 +142,7 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 				continue
 			}
 			if r.tail != nil {
-				ranges = append(ranges, metadata.EpochRange{Epoch: r.epoch, First: current.First, Last: r.tail.GetPosition()})
-				current.First = r.tail.GetPosition() + 1
+				ranges, current = append(ranges, current.EndAt(r.tail.SegmentRecord)), current.StartAfter(r.tail.SegmentRecord)
 			}
 			current.Witnesses = slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness metadata.Holder) bool { return witness.ID == r.witness })
 			if len(current.Witnesses) == 0 {

@@ -20,7 +20,7 @@ type uploadKey struct {
 	index       uint64
 }
 
-// entry is a segment in the log of this server.
+// entry is a whole segment, or consecutive parts of one, in the log of this server.
 type entry struct {
 	metadata.SegmentRecord
 	durable bool
@@ -71,6 +71,11 @@ func (e *entry) needsBody() bool { return !e.isIntact() && (e == nil || !e.isWri
 
 func (e *entry) getKey() entryKey { return entryKey{e.Epoch, e.GetPosition()} }
 
+// isNewerThan reports whether e replaces other, which may be nil, as the newest entry of a segment.
+func (e *entry) isNewerThan(other *entry) bool {
+	return other == nil || e.GetPosition() >= other.GetPosition()
+}
+
 // expiryMark states that all positions up to position expire at expiresAt at the latest. It lets
 // positions expire that this server does not store.
 type expiryMark struct {
@@ -84,8 +89,10 @@ type expiryMark struct {
 type window struct {
 	stream *stream
 
-	entries        map[entryKey]*entry
-	byPosition     map[uint64]*entry // Served entries.
+	entries    map[entryKey]*entry
+	byPosition map[uint64]*entry // Served entries.
+	// byNumber and byUpload have the newest served entry of each segment.
+	byNumber       map[uint64]*entry
 	byUpload       map[uploadKey]*entry
 	byteCount      int64 // Of all entries.
 	marks          []expiryMark
@@ -101,6 +108,7 @@ func newWindow(s *stream) window {
 		stream:     s,
 		entries:    make(map[entryKey]*entry),
 		byPosition: make(map[uint64]*entry),
+		byNumber:   make(map[uint64]*entry),
 		byUpload:   make(map[uploadKey]*entry),
 	}
 }
@@ -122,9 +130,9 @@ func (w *window) enterEpoch(previous metadata.StreamRecord) {
 			s.appender.storeReceipt(e) // The swap has saved it, and the metadata store may lose the record.
 		}
 	}
-	// The first proof after a jump may cause the first delivery of the tail.
-	if position := record.Tail.GetPosition(); mayHaveNewerSegment(previous, position) && !mayHaveNewerSegment(record, position) {
-		w.postponeExpiry(position, now.Add(Retention))
+	// The first proof after a jump may cause the first delivery of the newest segment.
+	if number, isKnown := findNewestWholeNumber(record, record.Tail); isKnown && mayHaveNewerSegment(previous, number) {
+		w.postponeExpiry(w.findStartPosition(number), now.Add(Retention))
 	}
 }
 
@@ -137,7 +145,7 @@ func (w *window) restartRetention() {
 // addEntry requires that the window has no entry with the same key.
 func (w *window) addEntry(added *entry) {
 	w.entries[added.getKey()] = added
-	w.byteCount += int64(added.Size)
+	w.byteCount += int64(added.GetBodySize())
 	w.indexEntry(added)
 }
 
@@ -179,16 +187,24 @@ func (w *window) markSaved(now time.Time, key entryKey) {
 func (w *window) indexEntry(e *entry) {
 	if e.durable && e.saved {
 		w.byPosition[e.GetPosition()] = e
-		w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e
+		if e.isNewerThan(w.byNumber[e.Number]) {
+			w.byNumber[e.Number], w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e, e
+		}
 	}
 }
 
 func (w *window) removeEntry(e *entry) {
 	delete(w.entries, e.getKey())
-	w.byteCount -= int64(e.Size)
+	w.byteCount -= int64(e.GetBodySize())
 	if w.byPosition[e.GetPosition()] == e {
 		delete(w.byPosition, e.GetPosition())
+	}
+	if w.byNumber[e.Number] == e {
+		delete(w.byNumber, e.Number)
 		delete(w.byUpload, uploadKey{e.BroadcastID, e.Index})
+		if earlier := w.listEntries(e); len(earlier) > 0 {
+			w.indexEntry(earlier[len(earlier)-1])
+		}
 	}
 }
 
@@ -254,7 +270,18 @@ func (w *window) expireDueEntries() {
 	if due > w.expiredThrough && s.role != roleNone && s.node.disk.isHealthy(s.node.now) { // A full disk needs the space.
 		due = w.excludeListedSegments(now, due)
 	}
-	w.expireThrough(due)
+	w.expireThrough(w.keepWholeSegment(due))
+}
+
+// keepWholeSegment lowers due below a segment that has, or can get, a later entry. So a segment expires with its last entry.
+func (w *window) keepWholeSegment(due uint64) uint64 {
+	if s := w.stream; s.role != roleNone && s.hasOpenSegment() {
+		due = min(due, s.tail.GetStartPosition()-1)
+	}
+	if e := w.byPosition[due]; e != nil && w.byNumber[e.Number] != e {
+		return e.GetStartPosition() - 1
+	}
+	return due
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall

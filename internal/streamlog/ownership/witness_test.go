@@ -52,7 +52,7 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 			witnesses[0].crashProcess(time.Second)
 			sim.runFor(15 * time.Second)
 			owner := sim.listHolders()[0]
-			status := owner.node.LookUpSegment(sim.now, streamName, lostNumber).Status
+			status := owner.lookUpSegment(lostNumber).Status
 			problem := sim.waitForOutcome(owner.submitRequest(newRequest("a", 2))).Problem
 			if status != logpb.ReadStatus_READ_STATUS_UNKNOWN || problem == nil || problem.Type != api.ProblemBroadcastInterrupted {
 				t.Errorf("status of saved number %d = %v and retry = %+v, expected 503 for both", lostNumber, status, problem)

@@ -1,0 +1,41 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"fmt"
+	"hash"
+	"hash/crc32"
+)
+
+// HashState is the progress of the Digest and the Checksum of a segment after some of its bytes. It is
+// read-only and can be stored. The zero value precedes the first byte.
+type HashState struct {
+	// SHA256 has the binary form of crypto/sha256, which later Go releases can read.
+	SHA256 []byte
+	CRC    uint32
+}
+
+// AppendBytes returns the state after the next bytes of the segment.
+func (s HashState) AppendBytes(next []byte) HashState {
+	digest := s.restoreDigest()
+	digest.Write(next)
+	encoded, _ := digest.(encoding.BinaryMarshaler).MarshalBinary() // It never fails.
+	return HashState{encoded, crc32.Update(s.CRC, crc32.MakeTable(crc32.Castagnoli), next)}
+}
+
+// ComputeSums returns the results for a segment that ends at s.
+func (s HashState) ComputeSums() (Digest, Checksum) {
+	digest := Digest(s.restoreDigest().Sum(nil))
+	return digest, Checksum(crc32.Update(s.CRC, crc32.MakeTable(crc32.Castagnoli), digest[:]))
+}
+
+func (s HashState) restoreDigest() hash.Hash {
+	digest := sha256.New()
+	if len(s.SHA256) > 0 {
+		if err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.SHA256); err != nil {
+			panic(fmt.Sprintf("restore the SHA-256 state %x: %v", s.SHA256, err))
+		}
+	}
+	return digest
+}

@@ -1,0 +1,159 @@
+package ownership
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// PartUpload describes the upload of one part.
+type PartUpload struct {
+	// Index counts the parts of the segment from 0.
+	Index         int
+	IsIndependent bool
+	// IsLast closes the segment.
+	IsLast bool
+	// Discontinuity is true if part 0 has no predecessor.
+	Discontinuity bool
+}
+
+// GetIndex returns 0 for nil, because a whole segment is its own first part.
+func (p *PartUpload) GetIndex() int {
+	if p == nil {
+		return 0
+	}
+	return p.Index
+}
+
+// GetDiscontinuity returns false for nil.
+func (p *PartUpload) GetDiscontinuity() bool { return p != nil && p.Index == 0 && p.Discontinuity }
+
+// uploadID orders the uploads of one broadcast.
+type uploadID struct {
+	index     uint64
+	partIndex int
+}
+
+func (id uploadID) precedes(other uploadID) bool {
+	return id.index < other.index || (id.index == other.index && id.partIndex < other.partIndex)
+}
+
+func (r *Request) getUploadID() uploadID { return uploadID{r.Index, r.Part.GetIndex()} }
+
+func (r *Request) describeUpload() string {
+	if r.Part == nil {
+		return fmt.Sprintf("index %d", r.Index)
+	}
+	return fmt.Sprintf("part %d of index %d", r.Part.Index, r.Index)
+}
+
+func getLastUploadID(saved metadata.SegmentRecord) uploadID {
+	return uploadID{saved.Index, max(saved.PartCount-1, 0)}
+}
+
+// getNextUploadID returns the upload of broadcastID whose predecessor is the tail, or the first of a broadcast.
+func (s *stream) getNextUploadID(broadcastID string) uploadID {
+	switch {
+	case s.tail.BroadcastID != broadcastID:
+		return uploadID{}
+	case s.hasOpenSegment():
+		return uploadID{s.tail.Index, s.tail.PartCount}
+	}
+	return uploadID{s.tail.Index + 1, 0}
+}
+
+// isOpenSegmentStalled reports whether the broadcast has saved no part for its timeout. Heartbeats can keep it live for longer.
+func (s *stream) isOpenSegmentStalled() bool {
+	tail := s.window.byPosition[s.tail.GetPosition()]
+	return tail != nil && s.node.now.Sub(timing.GetLater(tail.savedAt, s.appender.enteredAt)) > broadcastTimeout && s.requests.findFirstReady() < 0
+}
+
+func (q *requestQueue) isNextPart(request *Request) bool {
+	s := q.stream
+	return request.Part != nil && request.BroadcastID == s.record.BroadcastID && request.getUploadID() == s.getNextUploadID(request.BroadcastID)
+}
+
+// awaitsPredecessor reports whether request is a part that this server could save if an earlier upload were saved.
+func (q *requestQueue) awaitsPredecessor(request *Request) bool {
+	s := q.stream
+	return request.Part != nil && !request.Part.GetDiscontinuity() && (s.role == roleOwner || s.isVacant()) &&
+		s.getNextUploadID(request.BroadcastID).precedes(request.getUploadID()) && !hasEnded(s.record, request.BroadcastID)
+}
+
+// findFirstReady returns the index of the first queued request that others must wait for, or -1. A saved part
+// waits for its receipt without delaying the next entry, so both writes can share a sync.
+func (q *requestQueue) findFirstReady() int {
+	s := q.stream
+	return slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
+		isSaved := request.assigned.epoch == s.tail.Epoch && request.assigned != entryKey{} && request.assigned.position <= s.tail.GetPosition()
+		awaitsReceipt := request.Part != nil && isSaved && s.role == roleOwner && s.appender.receiptWriteCount > 0
+		return !awaitsReceipt && !q.awaitsPredecessor(&request.Request)
+	})
+}
+
+// explainMissingPredecessor returns the answer to an expired request if nothing but its predecessor has delayed it, or nil.
+func (q *requestQueue) explainMissingPredecessor(request *queuedRequest) *api.Problem {
+	s := q.stream
+	isCurrent := s.detector.isCurrent() || (s.isVacant() && s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime)
+	if !q.awaitsPredecessor(&request.Request) || !isCurrent || s.appender.pending != nil || s.coordinator.transition != nil {
+		return nil
+	}
+	next := s.getNextUploadID(request.BroadcastID)
+	return api.NewProblem(http.StatusConflict, api.ProblemPredecessorMissing,
+		"%s of broadcast %q is early, expected part %d of index %d, or a part 0 with %s: true",
+		request.describeUpload(), request.BroadcastID, next.partIndex, next.index, api.HeaderDiscontinuity)
+}
+
+// checkSegmentLimits returns the reason why part must not extend the segment open, or nil.
+func (q *requestQueue) checkSegmentLimits(open segment.Info, part *Request) *api.Problem {
+	if size, limit := open.Size+len(part.Body), q.stream.node.maxSegmentBytes; size > limit {
+		return api.NewProblem(http.StatusRequestEntityTooLarge, api.ProblemTooLarge,
+			"the segment has %d bytes with %s, expected at most %d", size, part.describeUpload(), limit)
+	}
+	if duration := open.Duration + part.Duration; duration > segment.MaxDuration {
+		return api.NewInvalidRequest("the segment lasts %v with %s, expected at most %v", duration, part.describeUpload(), segment.MaxDuration)
+	}
+	return nil
+}
+
+// startParts starts one entry with first and all its queued successors in the segment. One part for each round trip
+// could not keep up with a distant backup.
+func (q *requestQueue) startParts(first *queuedRequest) {
+	a := &q.stream.appender
+	record := a.continueSegment()
+	if first.Part.Index == 0 {
+		record = a.beginSegment(&first.Request)
+	}
+	var bodies [][]byte
+	for next := first; next != nil; next = q.findNextPart(record) {
+		a.addPart(&record, &next.Request)
+		q.assignRequest(next, record)
+		bodies = append(bodies, next.Body)
+	}
+	body := first.Body
+	if len(bodies) > 1 {
+		body = slices.Concat(bodies...)
+	}
+	a.startEntry(record, body)
+}
+
+// findNextPart returns the queued request that can extend record, or nil. One that needs a decision begins the next entry.
+func (q *requestQueue) findNextPart(record metadata.SegmentRecord) *queuedRequest {
+	index := slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
+		return request.BroadcastID == record.BroadcastID && request.Part != nil && request.getUploadID() == uploadID{record.Index, record.PartCount}
+	})
+	if index < 0 || record.Open == nil {
+		return nil
+	}
+	next := q.queued[index]
+	if !q.hasCurrentKey(next) || next.BitrateBps > q.getBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(record.Info, &next.Request), q.checkRates(&next.Request)) != nil {
+		return nil
+	}
+	return next
+}
