@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -150,5 +151,24 @@ func TestStreamStaysPrivateAfterTheMemberThatReportedItStops(t *testing.T) {
 		if lease := owner.getLease(); !lease.IsValid() || !lease.Policy.IsPrivate {
 			t.Errorf("lease = %+v, expected a valid and private one", lease)
 		}
+	})
+}
+
+// A takedown is not confirmed meanwhile.
+func TestSmallMinorityOfTheFleetKeepsNoLease(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, partition := startLeasedStream(t, 4, 10)
+		group := c.metadata.getRecord(testStream).GetLeaseGroup()
+		var side []cluster.NodeID
+		for _, member := range group.Members[:group.CountMajority()] {
+			side = append(side, member.ID)
+		}
+		partition(side)
+		time.Sleep(timeouts.FreshnessBound)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if c.findServer(group.Members[0]).getLease().IsValid() {
+				t.Errorf("the owner has a lease with %d of %d servers, expected none", len(side), len(c.servers))
+			}
+		})
 	})
 }
