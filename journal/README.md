@@ -33,6 +33,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
 - [etcd-retention](etcd-retention.md): Each etcd prefix has a retention rule
 - [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
+- [external-etcd-starts](external-etcd-starts.md): Nodes detect the start of an external etcd
 - [failure-domains](failure-domains.md): Quorums count failure domains
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
@@ -53,6 +54,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ingress-container](ingress-container.md): The container of the ingress's segments
 - [ingress-cost](ingress-cost.md): The cost of the ingress
 - [ingress-protocols](ingress-protocols.md): The ingress's protocols and its place in the cluster
+- [interim-copies](interim-copies.md): A second copy without etcd
 - [key-table](key-table.md): Every server keeps the whole table of replaced keys and takedowns
 - [known-violations-of-61c0118](known-violations-of-61c0118.md): The numbered violations of 61c0118
 - [lab-over-tls](lab-over-tls.md): Measuring joins over TLS
@@ -65,8 +67,10 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [load-generator](load-generator.md): The load generator
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [mass-resume](mass-resume.md): A mass resume on busy cores
+- [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
 - [open-broadcast](open-broadcast.md): Opening a broadcast, and a bitrate that rises
+- [open-losses](open-losses.md): Attempts at the losses that stay open
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
 - [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
@@ -88,6 +92,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [refused-fetch-pins](refused-fetch-pins.md): A refused fetch pins its segment
 - [region-evacuation](region-evacuation.md): Evacuating a cut-off region
 - [release-details](release-details.md): What the releases up to 0.6.0 changed, and what each fix cost
+- [remaining-ffmpeg-losses](remaining-ffmpeg-losses.md): The remaining losses of ffmpeg's files
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
 - [repair-rate-and-limits](repair-rate-and-limits.md): A repair starts at its rate; what no repair or scrub can do
 - [replica-sources](replica-sources.md): When a replica changes its source

@@ -224,6 +224,18 @@ func TestUnlistedFileSkipsOnlyTheIndexesThatItsTimestampsCover(t *testing.T) {
 	}
 }
 
+// A single variant whose timestamps restart sends the same requests.
+func TestLateFileOfAnUnlistedVariantGetsADiscontinuity(t *testing.T) {
+	bodies := generateBodies(10)
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.putFile(0, "1/v09.ts", bodies[9])
+		c.putFile(0, "1/v10.ts", bodies[0])
+		if uploads, err := c.GetService(0).ListUploads(c.t.Context(), streamlog.HLSTestStream); len(uploads) != 2 || !uploads[1].Discontinuity {
+			c.t.Errorf("uploads = %+v, %v; expected two, with a discontinuity between them", uploads, err)
+		}
+	})
+}
+
 // generateBodies returns consecutive MPEG-TS segments of 2 s.
 func generateBodies(count int) (bodies []string) {
 	_ = demo.GenerateSegments(func(segment media.Segment) error {
