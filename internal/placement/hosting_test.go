@@ -149,6 +149,22 @@ func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
 	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
 }
 
+func TestSurgeRefundsTheMoveCreditsOfItsFirstViewers(t *testing.T) {
+	f := newFixture(t, 20, DefaultSettings())
+	f.joinViewers(1, 1)
+	entry := f.findServerWithoutReplica()
+	f.joinViewer(RouteRequest{EntryServer: entry.id, CanMove: true})
+	f.enterViewers(100)
+	f.advanceTime(time.Second)
+	f.removeViewers(1)
+	f.advanceTime(time.Minute) // Without a refund, the server would need over ten minutes.
+	f.joinViewers(1, 1)
+	if entry.replica != nil {
+		t.Fatalf("replica on %s = %+v, expected none", entry.id, entry.replica)
+	}
+	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
+}
+
 func (f *fixture) findServerWithoutReplica() *fakeServer {
 	return f.servers[slices.IndexFunc(f.servers, func(server *fakeServer) bool { return server.replica == nil })]
 }

@@ -22,8 +22,27 @@ func (l *lookup) hostUntilMove(entry *serverState, replicas []*replicaState) Dec
 	replica := l.chooseReplica(replicas)
 	isSurplus := replica != nil && !l.needsReplica(len(replicas), replica)
 	decision := l.hostAtEntryServer()
-	if isSurplus && len(decision.Commands) > 0 { // The replica may last for a growth, and for one ShrinkDelay after it.
-		entry.moveCredits.Add(-shareScale * int64(1+2*l.policy.settings.ShrinkDelay/moveCopyDuration))
+	if isSurplus && len(decision.Commands) > 0 {
+		l.stream.mutex.Lock()
+		defer l.stream.mutex.Unlock()
+		if started := l.stream.findReplica(entry); started != nil {
+			// The replica may last for a growth, and for one ShrinkDelay after it.
+			started.moveCharge = shareScale * int64(1+2*l.policy.settings.ShrinkDelay/moveCopyDuration)
+			entry.moveCredits.Add(-started.moveCharge)
+		}
 	}
 	return decision
+}
+
+// refundMoveCredits applies once stream surges, because entry servers then host it anyway. It requires stream.mutex.
+func (r *planningRound) refundMoveCredits(stream *streamState) {
+	if !stream.demand.surge.isSurging(&r.policy.settings, r.topology) {
+		return
+	}
+	for _, replica := range stream.replicas {
+		if replica.moveCharge > 0 {
+			replica.server.moveCredits.Add(replica.moveCharge)
+			replica.moveCharge = 0
+		}
+	}
 }

@@ -123,6 +123,7 @@ func (r *planningRound) planStream(stream *streamState) bool {
 	stream.demand.replicaTarget.Store(int32(r.computeReplicaCount(float64(forecast), location)))
 	unfinished = !stream.demand.resetIfIdle() || unfinished
 	unfinished = !stream.demand.surge.closeInterval(r.policy.settings.HostingRule) || unfinished
+	r.refundMoveCredits(stream)
 	if len(stream.replicas) < 2 && !unfinished || !r.isPlanner(stream) {
 		stream.surplus = nil
 		return unfinished

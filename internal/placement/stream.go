@@ -47,6 +47,7 @@ type replicaState struct {
 	subscriberCount int
 	viewerCount     int
 	admittedCount   uint64
+	moveCharge      int64 // The move credits that the server has paid for the replica.
 
 	imported *importState // Only the serialized methods use it.
 }
