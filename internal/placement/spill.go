@@ -41,6 +41,8 @@ type regionOffer struct {
 	capacityBps      int64 // Of the region's live servers.
 	// servers have free capacity. entryServers also has the full ones, which still redirect viewers.
 	servers, entryServers []*serverState
+	// cumulativeFreeBps sums the capacity for new viewers of servers, up to and including each index.
+	cumulativeFreeBps []int64
 }
 
 // getOffer returns nil if the region has sent no summary within SummaryTimeout.
@@ -96,12 +98,13 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 		servers:          make([]*serverState, 0, len(summary.ServerBudgets)),
 		entryServers:     make([]*serverState, len(summary.ServerBudgets)),
 	}
-	servers := make([]serverState, len(summary.ServerBudgets))
+	servers, freeBps := make([]serverState, len(summary.ServerBudgets)), int64(0)
 	for index, offered := range summary.ServerBudgets {
 		server := &servers[index]
 		offer.entryServers[index], server.load.AcceptsConnections = server, true
 		if offered.DisplacedFreeBps > 0 {
-			offer.servers = append(offer.servers, server)
+			freeBps += offered.NewViewerFreeBps
+			offer.servers, offer.cumulativeFreeBps = append(offer.servers, server), append(offer.cumulativeFreeBps, freeBps)
 		}
 		server.id = summary.Servers[index]
 		server.hash = xxh3.HashString(string(server.id))
@@ -196,6 +199,13 @@ func (l *lookup) chooseOfferedServer(offer *regionOffer) *serverState {
 			}
 		}
 		return l.chooseGateway(offer.region, servers)
+	}
+	// A draw from a sample would favor small servers, which then fill before the region does.
+	if freeBps := offer.cumulativeFreeBps[len(servers)-1]; freeBps > 0 && l.Kind != ViewerDisplaced {
+		index, _ := slices.BinarySearch(offer.cumulativeFreeBps, 1+l.random.Int64N(freeBps))
+		if l.estimateFreeBps(servers[index]) > 0 {
+			return servers[index]
+		}
 	}
 	return l.chooseServer(servers)
 }
