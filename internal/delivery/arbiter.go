@@ -3,9 +3,10 @@ package delivery
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,14 +26,24 @@ const (
 	registrationInterval = timeouts.SlotLease
 	// maxRegistrationCount limits the size of one message.
 	maxRegistrationCount = 1024
-	// regionMask selects the bits of a viewer ID that name the region of its arbiters. The lowest bits
-	// choose its servers, and the highest its offset in a raid.
+	// regionMask selects the bits of a viewer ID that name the region of its arbiters, and indexMask those with the index
+	// of the first one there. The lowest bits choose its servers, and the highest its offset in a raid.
 	regionMask = 0xfff << 32
+	indexShift = 20
+	indexMask  = 0xfff << indexShift
+	// sequenceMultiplier is odd, so it permutes the sequence numbers of a process, and spreads them over all bits.
+	sequenceMultiplier = 0x9e3779b97f4a7c15
 )
 
-// newViewerID returns an odd ID whose arbiters are in region. The token's signature protects the ID, so it need not be unpredictable.
-func newViewerID(region string) uint64 {
-	return rand.Uint64()&^regionMask | xxh3.HashString(region)&regionMask | 1
+// newViewerID returns an odd ID whose arbiters are self and its successor in the roster. So a server registers its
+// own viewers on one connection, however large its region is. The 39 free bits repeat only after as many IDs. The
+// token's signature protects the ID, so it need not be unpredictable.
+func (a *arbiter) newViewerID(roster *cluster.Roster, self *cluster.Member) uint64 {
+	servers := roster.ListMembers(cluster.RoleServer, self.Region)
+	index := sort.Search(len(servers), func(index int) bool { return servers[index].ID >= self.ID })
+	free := (uint64(self.BootID) + a.issuedCount.Add(1)) * sequenceMultiplier
+	const lowBitCount = indexShift - 1
+	return free>>lowBitCount<<44 | xxh3.HashString(self.Region)&regionMask | uint64(index)<<indexShift&indexMask | free&(1<<lowBitCount-1)<<1 | 1
 }
 
 // selectArbiters depends on nothing but the roster and the ID, which all tokens of a viewer share.
@@ -43,7 +54,7 @@ func selectArbiters(roster *cluster.Roster, viewerID uint64) []cluster.Member {
 	home := slices.MinFunc(roster.ListRegions(), func(left, right string) int {
 		return cmp.Compare((xxh3.HashString(left)^viewerID)&regionMask, (xxh3.HashString(right)^viewerID)&regionMask)
 	})
-	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...), token.Claims{ViewerID: viewerID}, arbiterCount)
+	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...), token.Claims{ViewerID: viewerID & indexMask >> indexShift << 1}, arbiterCount)
 }
 
 // rankedSlot names a slot. rank is when its server last became the viewer's, by that server's wall clock. All
@@ -61,6 +72,8 @@ func (r rankedSlot) isBelow(other rankedSlot) bool {
 
 // arbiter knows the newest slot of each viewer for which this server is an arbiter.
 type arbiter struct {
+	issuedCount atomic.Uint64 // Of newViewerID.
+
 	mu      sync.Mutex // Guards records.
 	records map[uint64]slotRecord
 }

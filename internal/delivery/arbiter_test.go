@@ -1,8 +1,11 @@
 package delivery
 
 import (
+	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -144,9 +147,36 @@ func TestArbitersAreInTheRegionOfTheJoin(t *testing.T) {
 	}
 	roster := cluster.NewRoster(members)
 	for _, region := range regions {
-		arbiters := selectArbiters(roster, newViewerID(region))
+		arbiters := selectArbiters(roster, new(arbiter).newViewerID(roster, &cluster.Member{ID: cluster.NodeID(region + "-3"), Region: region}))
 		if len(arbiters) != arbiterCount || arbiters[0].Region != region || arbiters[1].Region != region {
 			t.Errorf("a viewer of region %s has the arbiters %v, expected %d of that region", region, arbiters, arbiterCount)
 		}
+	}
+}
+
+func TestServerOfALargeRegionRegistersItsViewersAtOneOtherServer(t *testing.T) {
+	const serverCount, viewerCount = 780, 200
+	members := make([]cluster.Member, serverCount)
+	for index := range members {
+		members[index] = cluster.Member{ID: cluster.NodeID(fmt.Sprint("server-", index)), Role: cluster.RoleServer, Region: "east", Live: true}
+	}
+	roster, viewerIDs, recordCounts := cluster.NewRoster(members), make(map[uint64]bool), make(map[cluster.NodeID]int)
+	for _, self := range members {
+		var issuer arbiter
+		peers := map[cluster.NodeID]bool{self.ID: true}
+		for range viewerCount {
+			viewerID := issuer.newViewerID(roster, &self)
+			viewerIDs[viewerID|1] = true
+			for _, member := range selectArbiters(roster, viewerID) {
+				peers[member.ID] = true
+				recordCounts[member.ID]++
+			}
+		}
+		if len(peers) != arbiterCount {
+			t.Fatalf("%s and the arbiters of its viewers are %d servers, expected %d", self.ID, len(peers), arbiterCount)
+		}
+	}
+	if busiestCount := slices.Max(slices.Collect(maps.Values(recordCounts))); len(viewerIDs) != serverCount*viewerCount || busiestCount != arbiterCount*viewerCount {
+		t.Errorf("%d distinct IDs and at most %d records on a server, expected %d and %d", len(viewerIDs), busiestCount, serverCount*viewerCount, arbiterCount*viewerCount)
 	}
 }

@@ -72,7 +72,7 @@ func (s *Service) newSession(request SessionRequest) Session {
 	if session.claims, err = s.options.Signer.VerifyToken(request.Token, session.receivedAt); err == nil {
 		session.kind = placement.ViewerDisplaced
 	} else if !errors.Is(err, token.ErrExpired) {
-		session.claims.ViewerID, session.Token = newViewerID(s.options.Self.Region), ""
+		session.claims.ViewerID, session.Token = s.arbiter.newViewerID(s.options.Roster.GetRoster(), &s.options.Self), ""
 	}
 	return session
 }
