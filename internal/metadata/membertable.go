@@ -83,6 +83,9 @@ func (t *memberTable) listChanges(revision int64) (*etcdserverpb.WatchResponse, 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	changes := &etcdserverpb.WatchResponse{Header: &etcdserverpb.ResponseHeader{Revision: t.revision}, Created: revision < t.snapshotRevision}
+	if revision >= t.revision { // A relay asks for each of its subscribers in each store.LeaseRenewalInterval.
+		return changes, t.changed
+	}
 	for _, event := range t.events {
 		if changes.Created || event.Kv.ModRevision > revision {
 			changes.Events = append(changes.Events, event)
