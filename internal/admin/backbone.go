@@ -37,22 +37,28 @@ func sumLinks(roster *cluster.Roster, region *api.RegionStatus) {
 
 // assessRegionLosses sets the Loss of each region.
 func assessRegionLosses(regions []api.RegionStatus) {
+	allDomains := make(map[string]bool)
+	for _, region := range regions {
+		for _, server := range region.Servers {
+			allDomains[server.FailureDomain] = true
+		}
+	}
 	for lostIndex := range regions {
 		var loss api.RegionLoss
-		domains := make(map[string]bool)
+		domains, serverCount := make(map[string]bool), 0
 		for index, region := range regions {
 			for _, server := range region.Servers {
 				if index == lostIndex {
 					loss.DisplacedBps += server.ReservedBps
 				} else if server.State == api.NodeServing {
 					loss.SpareBps += max(int64(failoverLoadShare*float64(server.CapacityBps))-server.ReservedBps, 0)
-					if len(domains) < holderCount {
+					if serverCount++; len(domains) < holderCount {
 						domains[server.FailureDomain] = true
 					}
 				}
 			}
 		}
-		loss.IsCovered = loss.DisplacedBps <= loss.SpareBps && len(domains) == holderCount
+		loss.IsCovered = loss.DisplacedBps <= loss.SpareBps && serverCount >= holderCount && len(domains) == min(len(allDomains), holderCount)
 		regions[lostIndex].Loss = loss
 	}
 }

@@ -40,6 +40,6 @@ type RegionLoss struct {
 	// DisplacedBps is reserved in the region, and SpareBps is what the servers of all other regions could add.
 	DisplacedBps int64 `json:"displaced_bps"`
 	SpareBps     int64 `json:"spare_bps"`
-	// IsCovered is true if SpareBps suffices, and two failure domains remain for the saves.
+	// IsCovered is true if SpareBps suffices, and two servers remain for the saves, in two failure domains if the cluster has several.
 	IsCovered bool `json:"covered"`
 }

@@ -180,7 +180,7 @@ export function createLinkRows(regions) {
 /** @param {NonNullable<RegionStatus["loss"]>} loss */
 function createLossSummary({ displaced_bps: displacedBps, spare_bps: spareBps, covered }) {
   const reason = !covered && displacedBps <= spareBps
-    ? "no two failure domains would remain"
+    ? "no two independent servers would remain"
     : `it needs ${formatMegabits(displacedBps)} Mbit/s, and the others have ${formatMegabits(spareBps)} spare`;
   return createElement("p", `detail ${covered ? "" : "problem"}`, `The fleet ${covered ? "could" : "could not"} lose this region: ${reason}`);
 }
