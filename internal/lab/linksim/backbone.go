@@ -59,9 +59,10 @@ func (s *sender) crossBackbone(now time.Duration, sent *chunk) time.Duration {
 	if !sent.isPayload || route.hasClient() || route.local.Region == route.remote.Region {
 		return 0
 	}
-	emulator.interRegionBytes.Add(sent.charge)
+	emulator.interRegionBytes[route.remote.Region].Add(sent.charge)
 	return emulator.options.Backbone.enqueueBytes(emulator.startedAt.Add(now), route.remote.Region, sent.charge)
 }
 
-// GetInterRegionBytes returns the full size of the synthetic bodies that this process has sent to nodes of other regions.
-func (e *Emulator) GetInterRegionBytes() int64 { return e.interRegionBytes.Load() }
+// TakeInterRegionBytes returns the full size of the synthetic bodies that this process has sent to the nodes of
+// region since the previous call. It is 0 for the process's own region.
+func (e *Emulator) TakeInterRegionBytes(region int) int64 { return e.interRegionBytes[region].Swap(0) }

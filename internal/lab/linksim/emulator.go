@@ -82,7 +82,7 @@ type Emulator struct {
 	startedAt time.Time
 	partition atomic.Pointer[partitionState]
 
-	interRegionBytes atomic.Int64
+	interRegionBytes []atomic.Int64 // By the receiver's region.
 
 	mu            sync.Mutex // Guards the fields below and every sender.
 	link          sharedLink
@@ -118,6 +118,8 @@ func New(options Options) (*Emulator, error) {
 		held:       make(map[*sender]struct{}),
 		traffic:    make(map[Kind]*ByteCounts),
 		timerDueAt: never,
+
+		interRegionBytes: make([]atomic.Int64, len(options.RoundTrips)),
 	}
 	if err := emulator.validateEndpoint(options.Self); err != nil {
 		return nil, fmt.Errorf("validate Self: %w", err)

@@ -43,6 +43,7 @@ func BuildReport(scenario *workload.Scenario, run Run, m *Measurements, samples 
 		}
 	}
 	r.InterRegionCopyGbps = ComputeGbps(m.InterRegionCopyBytes, scenario.Duration)
+	r.IntercontinentalGbps = ComputeGbps(m.IntercontinentalBytes, scenario.Duration)
 	r.addSeries(scenario, m, samples)
 	r.AfterFault = computeFaultFigures(scenario, r.Series)
 	return r

@@ -50,8 +50,8 @@ type Measurements struct {
 	MovedViewerCount int64
 	// CopyBytes is the segment payload between servers: replica copies and saves at the backup.
 	CopyBytes int64
-	// InterRegionCopyBytes is the part of CopyBytes that goes to another region.
-	InterRegionCopyBytes int64
+	// InterRegionCopyBytes is the part of CopyBytes that goes to another region, and IntercontinentalBytes to another continent.
+	InterRegionCopyBytes, IntercontinentalBytes int64
 	// Seconds has one element for each second of the measured period.
 	Seconds []SecondMeasurements
 }
@@ -177,7 +177,7 @@ func (m *Measurements) listFields() (histograms []*Histogram, counters []*int64)
 	counters = []*int64{
 		&m.JoinCount, &m.RefusedJoinCount, &m.RefusedRaidJoinCount, &m.SlowViewerJoinCount, &m.SlowViewerUnservedCount,
 		&m.SkippedSegmentCount, &m.SlowViewerSkippedSegmentCount, &m.DroppedViewerCount, &m.MovedViewerCount, &m.CopyBytes,
-		&m.InterRegionCopyBytes,
+		&m.InterRegionCopyBytes, &m.IntercontinentalBytes,
 	}
 	for index := range m.RaidJoinByRegion {
 		histograms = append(histograms, &m.RaidJoinByRegion[index])

@@ -79,6 +79,8 @@ type Report struct {
 	CopyBytesPerDeliveredByte float64 `json:"copy_bytes_per_delivered_byte"`
 	// InterRegionCopyGbps is the mean rate of copies and saves between regions, at full segment size.
 	InterRegionCopyGbps float64 `json:"inter_region_copy_gbps"`
+	// IntercontinentalGbps is the part of that between continents.
+	IntercontinentalGbps float64 `json:"intercontinental_gbps"`
 	// PeakGoodputShare is the highest delivery rate over 10 s, as a share of the fleet's capacity.
 	PeakGoodputShare float64 `json:"peak_goodput_share"`
 	InitialSlotCount int     `json:"initial_occupied_slot_count"`

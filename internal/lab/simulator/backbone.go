@@ -15,8 +15,9 @@ const boundSampleInterval = 4 * time.Second
 // regionLink is the first-in, first-out queue that all copies and saves from one region to another share.
 // The sending region owns it.
 type regionLink struct {
-	capacityBps int64 // 0 is unlimited.
-	idleAt      time.Duration
+	capacityBps        int64 // 0 is unlimited.
+	idleAt             time.Duration
+	isIntercontinental bool
 	// These cover the measured period. measuredBytes includes saveBytes.
 	measuredBytes, saveBytes int64
 	saveDelays               report.Histogram
@@ -30,7 +31,9 @@ func (r *region) crossLink(destination *region, at time.Duration, byteCount int6
 	link := &r.links[destination.index]
 	if r.simulation.isMeasured(at) {
 		link.measuredBytes += byteCount
-		r.measurements.InterRegionCopyBytes += byteCount
+		if r.measurements.InterRegionCopyBytes += byteCount; link.isIntercontinental {
+			r.measurements.IntercontinentalBytes += byteCount
+		}
 	}
 	if link.capacityBps == 0 {
 		return at
@@ -140,7 +143,7 @@ func (s *simulation) computeBackboneFigures() backboneFigures {
 		for index := range r.links {
 			rateGbps := report.ComputeGbps(r.links[index].measuredBytes, s.scenario.Duration)
 			figures.BusiestLinkGbps = max(figures.BusiestLinkGbps, rateGbps)
-			if s.scenario.Regions[index].GetContinent() != s.scenario.Regions[r.index].GetContinent() {
+			if r.links[index].isIntercontinental {
 				figures.IntercontinentalGbps += rateGbps - report.ComputeGbps(r.links[index].saveBytes, s.scenario.Duration)
 			}
 			saveDelays.MergeSamples(&r.links[index].saveDelays)

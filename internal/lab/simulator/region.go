@@ -65,8 +65,10 @@ func newRegion(s *simulation, index int) *region {
 		measurements: report.NewMeasurements(s.scenario),
 		stalls:       make(map[*replica]stallRecord),
 	}
-	for destination := range s.scenario.Regions {
-		r.links = append(r.links, regionLink{capacityBps: s.scenario.GetLinkBps(index, destination), idleAt: s.startAt})
+	for destination, other := range s.scenario.Regions {
+		r.links = append(r.links, regionLink{
+			capacityBps: s.scenario.GetLinkBps(index, destination), idleAt: s.startAt, isIntercontinental: other.GetContinent() != spec.GetContinent(),
+		})
 	}
 	newNode := func(role cluster.Role, nodeIndex int) node {
 		id := cluster.NodeID(fmt.Sprintf("%s-%s-%d", spec.Name, role, nodeIndex))

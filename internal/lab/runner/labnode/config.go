@@ -30,6 +30,8 @@ type Config struct {
 	// BackboneFile and RegionLinkRatesBps are the arguments of linksim.OpenBackbone.
 	BackboneFile       string
 	RegionLinkRatesBps []int64
+	// IsOtherContinent is indexed by region.
+	IsOtherContinent []bool
 
 	Server    *config.Server
 	Directory *config.Directory
@@ -64,6 +66,9 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 		Links:    LinkState{RoundTrips: p.BuildRoundTrips()},
 		Policy:   p.Policy, InitialWindow: p.Access.InitialWindow, CoalesceResponses: p.CoalesceResponses,
 		BackboneFile: files.BackboneFile, RegionLinkRatesBps: listRegionLinkRates(p, node),
+	}
+	for _, region := range p.Scenario.Regions {
+		nodeConfig.IsOtherContinent = append(nodeConfig.IsOtherContinent, region.GetContinent() != p.Scenario.Regions[node.Region].GetContinent())
 	}
 	// A channel switch is a join on a connection that has had a body, and its time must be exact.
 	if !slices.ContainsFunc(p.Scenario.Events, func(event workload.Event) bool { return event.FromStream != workload.None }) {

@@ -26,8 +26,8 @@ type loadReader struct {
 	// capacityBps is in the node's own units. It is 0 unless the node is a server.
 	capacityBps float64
 	previous    linksim.ByteCounts
-
-	previousInterRegionBytes int64
+	// isOtherContinent is indexed by region.
+	isOtherContinent []bool
 }
 
 func (r *loadReader) completeSample(sample *telemetry.Sample) error {
@@ -56,9 +56,13 @@ func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 			gauges[family.GetName()] += metric.GetGauge().GetValue()
 		}
 	}
-	interRegionBytes := r.emulator.GetInterRegionBytes()
-	load.CopyBytes, load.InterRegionCopyBytes = copyBytes, interRegionBytes-r.previousInterRegionBytes
-	r.previousInterRegionBytes = interRegionBytes
+	load.CopyBytes = copyBytes
+	for region, isOtherContinent := range r.isOtherContinent {
+		byteCount := r.emulator.TakeInterRegionBytes(region)
+		if load.InterRegionCopyBytes += byteCount; isOtherContinent {
+			load.IntercontinentalBytes += byteCount
+		}
+	}
 	load.ViewerCount, load.ReplicaCount = int(gauges[metricViewers]), int(gauges[metricReplicas])
 	load.ServerReplicaCount = load.ReplicaCount
 	load.UnrepairedCount, load.ReservedShare = int(gauges[metricUnrepaired]), gauges[metricReservedBps]/r.capacityBps

@@ -112,6 +112,7 @@ func (m *Merger) BuildOutcome(conditions Conditions) (*Outcome, error) {
 	for _, load := range m.sum.Seconds {
 		measurements.CopyBytes += load.CopyBytes
 		measurements.InterRegionCopyBytes += load.InterRegionCopyBytes
+		measurements.IntercontinentalBytes += load.IntercontinentalBytes
 	}
 	return &Outcome{Report: report.BuildReport(m.plan.Scenario, run, &measurements, m.listClusterSamples()), Details: details}, nil
 }

@@ -29,8 +29,9 @@ type Load struct {
 	// ControlBytes and CopyBytes are sent to other nodes. CopyBytes is payload at full size.
 	ControlBytes int64 `json:",omitempty"`
 	CopyBytes    int64 `json:",omitempty"`
-	// InterRegionCopyBytes is the part of CopyBytes that goes to other regions.
-	InterRegionCopyBytes int64 `json:",omitempty"`
+	// InterRegionCopyBytes is the part of CopyBytes that goes to other regions, and IntercontinentalBytes to other continents.
+	InterRegionCopyBytes  int64 `json:",omitempty"`
+	IntercontinentalBytes int64 `json:",omitempty"`
 	// ViewerCount is the number of slots of a server.
 	ViewerCount  int `json:",omitempty"`
 	ReplicaCount int `json:",omitempty"`
@@ -58,6 +59,7 @@ func (l *Load) AddLoad(other Load) {
 	l.ControlBytes += other.ControlBytes
 	l.CopyBytes += other.CopyBytes
 	l.InterRegionCopyBytes += other.InterRegionCopyBytes
+	l.IntercontinentalBytes += other.IntercontinentalBytes
 	l.ViewerCount += other.ViewerCount
 	l.ReplicaCount += other.ReplicaCount
 	l.ServerReplicaCount = max(l.ServerReplicaCount, other.ServerReplicaCount)

@@ -51,6 +51,7 @@ func (s *Series) ListSamples(from, to time.Time) []Sample {
 			sample.ControlBytes += samples[last].ControlBytes
 			sample.CopyBytes += samples[last].CopyBytes
 			sample.InterRegionCopyBytes += samples[last].InterRegionCopyBytes
+			sample.IntercontinentalBytes += samples[last].IntercontinentalBytes
 			samples = samples[:last]
 		}
 		samples = append(samples, sample)
