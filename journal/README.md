@@ -34,6 +34,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [etcd-retention](etcd-retention.md): Each etcd prefix has a retention rule
 - [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
 - [external-etcd-starts](external-etcd-starts.md): Nodes detect the start of an external etcd
+- [failover-of-shaka-and-videojs](failover-of-shaka-and-videojs.md): Failover of Shaka Player and video.js
 - [failure-domains](failure-domains.md): Quorums count failure domains
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg

@@ -40,7 +40,7 @@ func BenchmarkMetadataOutage(b *testing.B) {
 	const settleTime, recoveryTime = 30 * time.Second, 15 * time.Second
 	c := testcluster.Start(b, testcluster.Options{Regions: 14, ServersPerRegion: *outageServersPerRegion})
 	streamCount := len(c.ListIDs(cluster.RoleServer)) * *outageStreamsPerServer
-	load := startCheckedLoad(b, c, streamCount, 3*streamCount)
+	load := startPacedLoad(b, c, streamCount, 3*streamCount, 2*time.Second)
 	time.Sleep(settleTime)
 	roles := []cluster.Role{cluster.RoleServer, cluster.RoleDirectory}
 	before, peak := make(map[cluster.Role]float64), make(map[cluster.Role]float64)
@@ -59,6 +59,7 @@ func BenchmarkMetadataOutage(b *testing.B) {
 	c.SignalNode(etcdID, syscall.SIGCONT)
 	samplePeaks(recoveryTime)
 	for _, role := range roles {
+		b.Logf("a %s has %.0f sockets before the pause, and up to %.0f since", role, before[role], peak[role])
 		b.ReportMetric(before[role], string(role)+"-sockets")
 		b.ReportMetric(100*(peak[role]/before[role]-1), string(role)+"-rise-%")
 	}

@@ -21,8 +21,9 @@ const checkedSegmentDuration = 500 * time.Millisecond
 
 // checkedLoad is traffic whose every exchange the promise checker records.
 type checkedLoad struct {
-	t        testing.TB
-	recorder *history.Recorder
+	t               testing.TB
+	recorder        *history.Recorder
+	segmentDuration time.Duration
 	// acknowledgements are by stream.
 	acknowledgements map[string]*eventLog[acknowledgement]
 	// deliveries has the server of each delivery, by viewer.
@@ -32,7 +33,11 @@ type checkedLoad struct {
 
 // startCheckedLoad spreads the broadcasters and the viewers over all regions.
 func startCheckedLoad(t testing.TB, c *testcluster.Cluster, streamCount, viewerCount int) *checkedLoad {
-	load := &checkedLoad{t: t, recorder: history.NewRecorder(history.Options{}), acknowledgements: make(map[string]*eventLog[acknowledgement])}
+	return startPacedLoad(t, c, streamCount, viewerCount, checkedSegmentDuration)
+}
+
+func startPacedLoad(t testing.TB, c *testcluster.Cluster, streamCount, viewerCount int, segmentDuration time.Duration) *checkedLoad {
+	load := &checkedLoad{t: t, segmentDuration: segmentDuration, recorder: history.NewRecorder(history.Options{}), acknowledgements: make(map[string]*eventLog[acknowledgement])}
 	rotateURLs := func(index int) []string {
 		first := index % len(c.DirectoryURLs)
 		return append(append([]string{}, c.DirectoryURLs[first:]...), c.DirectoryURLs[:first]...)
@@ -57,10 +62,10 @@ func (l *checkedLoad) startPublisher(options client.PublisherOptions) {
 	saved := new(eventLog[acknowledgement])
 	l.acknowledgements[options.Stream] = saved
 	l.stopPublishers = append(l.stopPublishers, peertest.StartService(l.t, func(ctx context.Context) error {
-		for dueAt := time.Now(); timing.SleepFor(ctx, time.Until(dueAt)); dueAt = dueAt.Add(checkedSegmentDuration) {
+		for dueAt := time.Now(); timing.SleepFor(ctx, time.Until(dueAt)); dueAt = dueAt.Add(l.segmentDuration) {
 			body, startedAt := make([]byte, 20_000), time.Now()
 			rand.Read(body)
-			number, err := publisher.PublishSegment(ctx, client.Segment{Body: body, Duration: checkedSegmentDuration})
+			number, err := publisher.PublishSegment(ctx, client.Segment{Body: body, Duration: l.segmentDuration})
 			if err == nil {
 				saved.appendEvent(acknowledgement{number, sha256.Sum256(body), startedAt, time.Now()})
 			} else if ctx.Err() == nil {

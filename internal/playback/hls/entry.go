@@ -61,7 +61,8 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		claims, _ := s.options.Signer.VerifyToken(path.token, time.Now()) // This server has just signed it.
 		path.viewerID = claims.ViewerID
 		s.catalog.beginSession(path)
-		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, s.catalog.formatVariantAttributes(stream, snapshot, infos)))
+		attributes, backupURLs := s.catalog.formatVariantAttributes(stream, snapshot, infos), s.selectBackupVariants(request, path, claims)
+		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, attributes, backupURLs))
 		return nil
 	})
 }

@@ -23,13 +23,16 @@ func isMP4(info segment.Info) bool {
 	return strings.HasPrefix(info.ContentType, media.ContentTypeMP4)
 }
 
-// formatMultivariantPlaylist has one variant, because ffmpeg downloads from every variant. The
-// backup servers are in the steering manifest instead.
-func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes string) []byte {
+// formatMultivariantPlaylist has a variant of one of listedPathways for each of backupURLs.
+func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes string, backupURLs []string) []byte {
+	const variantFormat = "#EXT-X-STREAM-INF:%s,PATHWAY-ID=%q,STABLE-VARIANT-ID=%q\n%s\n"
 	query := path.formatStartQuery()
-	return fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n"+
-		"#EXT-X-STREAM-INF:%s,PATHWAY-ID=%[2]q,STABLE-VARIANT-ID=%[4]q\n%s\n",
-		serverURL+path.buildPath(steeringFile)+query, initialPathway, attributes, variantID, serverURL+path.buildPath(playlistFile)+query)
+	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n", serverURL+path.buildPath(steeringFile)+query, initialPathway)
+	playlist = fmt.Appendf(playlist, variantFormat, attributes, initialPathway, variantID, serverURL+path.buildPath(playlistFile)+query)
+	for index, backupURL := range backupURLs {
+		playlist = fmt.Appendf(playlist, variantFormat, attributes, listedPathways[index], variantID, backupURL)
+	}
+	return playlist
 }
 
 // formatMediaPlaylist lists infos, which are at least one segment with consecutive media sequence numbers. It

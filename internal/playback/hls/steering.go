@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 	queryCurrentPathway = "_HLS_pathway"
 )
 
+// listedPathways name the backup servers of a multivariant playlist, which are those of the time of the join.
+var listedPathways = [localBackupCount + 1]string{"backup-1", "backup-2", "backup-3"}
+
 // steeringManifest is the document of HLS content steering (draft-pantos-hls-rfc8216bis, section 7).
 type steeringManifest struct {
 	Version         int            `json:"VERSION"`
@@ -41,7 +45,10 @@ type pathwayClone struct {
 	BaseID         string `json:"BASE-ID"`
 	ID             string `json:"ID"`
 	URIReplacement struct {
+		// PerVariantURIs takes precedence. video.js knows only Host, and requires Parameters.
 		PerVariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+		Host           string            `json:"HOST"`
+		Parameters     struct{}          `json:"PARAMS"`
 	} `json:"URI-REPLACEMENT"`
 }
 
@@ -74,9 +81,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	audience placement.StandbyAudience, currentPathway string,
 ) steeringManifest {
 	period := now.Truncate(pathwayPeriod)
-	if claims.ExpiresAt.After(now) { // An expired token does not regain its priority.
-		claims.ExpiresAt = period.Add(2 * pathwayPeriod)
-	}
+	claims = extendClaims(now, claims)
 	manifest := steeringManifest{Version: 1, TTL: int(steeringTTL / time.Second), PathwayPriority: []string{currentPathway}}
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
 	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
@@ -85,15 +90,49 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	}
 
 	for _, backup := range audience.SelectStandbys(roster, path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1) {
-		backupClaims := claims
-		backupClaims.Server = backup.ID
-		path.token = signer.SignToken(backupClaims)
 		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
-		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: backup.PublicURL + path.buildPath(playlistFile) + path.formatStartQuery()}
+		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: buildBackupURL(signer, path, claims, backup)}
+		if backupURL, err := url.Parse(backup.PublicURL); err == nil { // Each node validates its own.
+			clone.URIReplacement.Host = strings.TrimSuffix(backupURL.Host, ":"+backupURL.Port())
+		}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 		if clone.ID != currentPathway {
 			manifest.PathwayPriority = append(manifest.PathwayPriority, clone.ID)
 		}
 	}
+	for _, pathway := range listedPathways { // A player ignores those that it does not know.
+		if pathway != currentPathway {
+			manifest.PathwayPriority = append(manifest.PathwayPriority, pathway)
+		}
+	}
 	return manifest
+}
+
+// extendClaims makes claims valid until the end of the next pathwayPeriod. An expired token does not regain its priority.
+func extendClaims(now time.Time, claims token.Claims) token.Claims {
+	if claims.ExpiresAt.After(now) {
+		claims.ExpiresAt = now.Truncate(pathwayPeriod).Add(2 * pathwayPeriod)
+	}
+	return claims
+}
+
+// buildBackupURL returns the media playlist with which backup continues the session of path.
+func buildBackupURL(signer *token.Signer, path sessionPath, claims token.Claims, backup cluster.Member) string {
+	claims.Server = backup.ID
+	path.token = signer.SignToken(claims)
+	return backup.PublicURL + path.buildPath(playlistFile) + path.formatStartQuery()
+}
+
+// selectBackupVariants returns the URLs of listedPathways for a script in a browser, because Shaka Player ignores
+// pathway clones. Other players get none: ffmpeg would download from every variant.
+func (s *Service) selectBackupVariants(request *http.Request, path sessionPath, claims token.Claims) (urls []string) {
+	if !strings.HasPrefix(request.UserAgent(), "Mozilla/") || request.Header.Get("Range") != "" {
+		return nil
+	}
+	audience, claims := s.describeAudience(path.stream, claims.Server), extendClaims(time.Now(), claims)
+	backups := audience.SelectStandbys(s.options.Roster.GetRoster(), path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1)
+	for _, backup := range backups[:min(len(backups), len(listedPathways))] {
+		urls = append(urls, buildBackupURL(s.options.Signer, path, claims, backup))
+	}
+	return urls
 }

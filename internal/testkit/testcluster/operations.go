@@ -99,6 +99,14 @@ func (c *Cluster) DefineNode(id, templateID string, flags ...string) {
 	c.SetFlags(id, flags...)
 }
 
+// SetPublicAddress selects the address for clients at the next start of node id.
+func (c *Cluster) SetPublicAddress(id, address string) {
+	node := c.findNode(id)
+	scheme, _, _ := strings.Cut(node.URL, "//")
+	node.URL = scheme + "//" + address
+	c.SetFlags(id, "--listen="+address, "--public-url="+node.URL)
+}
+
 // AllocateAddress returns a loopback address that stays reserved until the test ends.
 func (c *Cluster) AllocateAddress() string {
 	c.t.Helper()

@@ -79,12 +79,12 @@ export async function openSession(entryUrl, position, playedNumber) {
   const readPlaylist = async (url, response, extraTags = "") => {
     const data = await response.text();
     // hls.js rejects a variant whose CODECS has unsupported audio, although it can play the video.
-    downloads.set(url, Promise.resolve({ response, data: data.replace(/,CODECS="[^"]*"/, "") + extraTags }));
+    downloads.set(url, Promise.resolve({ response, data: data.replace(/,CODECS="[^"]*"/g, "") + extraTags }));
     return data;
   };
   // If its start position expires before its first request, hls.js follows EXT-X-START, which the media playlist sets to the live edge.
   const startTag = entryUrl.includes("/rewind.m3u8") ? "#EXT-X-START:TIME-OFFSET=0\n" : "";
-  const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).trim().split("\n").at(-1) ?? "";
+  const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).match(/^[^#\n].*/m)?.[0] ?? "";
   const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
   const playlist = await readPlaylist(variantUrl, playlistResponse);
   const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position, playedNumber);
