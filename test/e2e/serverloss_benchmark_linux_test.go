@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"math"
 	mathrand "math/rand/v2"
 	"net/http"
 	"os"
@@ -22,8 +26,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -88,9 +94,10 @@ func measureServerLoss(b *testing.B) {
 		time.Sleep(lossRampTime / time.Duration(viewerCount))
 	}
 	const steadyTime = lossWindowTime - lossRampTime
-	startCPUSeconds := sumMetric("process_cpu_seconds_total")
+	startCPUSeconds, startLoadTime := sumMetric("process_cpu_seconds_total"), cpu.ReadUsedTime()
 	time.Sleep(steadyTime)
 	b.ReportMetric(100*(sumMetric("process_cpu_seconds_total")-startCPUSeconds)/steadyTime.Seconds()/float64(serverCoreCount/lossServerCount*(lossServerCount-1)), "%-busy")
+	b.ReportMetric(float64(cpu.ReadUsedTime()-startLoadTime)/float64(steadyTime), "load-cores")
 	if servedCount := int(loss.servedCount.Load()); servedCount < viewerCount {
 		b.Fatalf("%d of %d viewers are served before the kill", servedCount, viewerCount)
 	}
@@ -111,8 +118,10 @@ func measureServerLoss(b *testing.B) {
 
 func (l *serverLoss) reportResults() {
 	resumeTimes, uploadTimes := slices.Sorted(slices.Values(l.resumeTimes.listEvents())), slices.Sorted(slices.Values(l.uploadTimes.listEvents()))
-	if displacedCount := int(l.displacedCount.Load()); displacedCount == 0 || len(resumeTimes) < displacedCount {
-		l.b.Fatalf("%d of %d displaced viewers have resumed", len(resumeTimes), displacedCount)
+	if displacedCount := int(l.displacedCount.Load()); displacedCount == 0 {
+		l.b.Fatal("the killed server had no viewer")
+	} else if len(resumeTimes) < displacedCount {
+		resumeTimes = append(resumeTimes, slices.Repeat([]time.Duration{math.MaxInt64}, displacedCount-len(resumeTimes))...)
 	}
 	l.b.ReportMetric(float64(len(resumeTimes)), "resumes")
 	l.b.ReportMetric(timing.GetQuantile(resumeTimes, 0.5).Seconds(), "resume-p50-s")
@@ -196,7 +205,6 @@ func (l *serverLoss) watchStream(ctx context.Context, stream string, regionIndex
 		if delivery, err = viewer.ReceiveSegment(ctx); err != nil {
 			break
 		}
-		watched.recordResponse(delivery.Server == l.victim.ID)
 		if deliveryCount == 0 {
 			l.servedCount.Add(1)
 		} else if delivery.Gap.CountSegments() > 0 {
@@ -224,10 +232,20 @@ func (v *lossViewer) recordResponse(isFromVictim bool) {
 	}
 }
 
+// RoundTrip receives each segment, and gives the viewer a short substitute. Its buffers and digests would need more cores than the servers.
 func (v *lossViewer) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := v.transport.RoundTrip(request)
-	if err == nil && response.StatusCode == http.StatusNoContent {
-		v.recordResponse(strings.HasSuffix(v.victim.URL, request.URL.Host))
+	if err != nil || response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
+		return response, err
 	}
-	return response, err
+	defer response.Body.Close()
+	if _, err := io.Copy(io.Discard, response.Body); err != nil {
+		return nil, err
+	}
+	if v.recordResponse(strings.HasSuffix(v.victim.URL, request.URL.Host)); response.StatusCode == http.StatusOK {
+		substitute := make([]byte, 64<<10)
+		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(substitute)), int64(len(substitute))
+		response.Header.Set(api.HeaderDigest, api.FormatDigest(sha256.Sum256(substitute)))
+	}
+	return response, nil
 }

@@ -27,7 +27,7 @@ func (s *Scheduler) dispatchWaiters(now time.Duration) {
 			break
 		}
 	}
-	if !s.hasCPUBacklog {
+	if !s.hasCPUBacklog || s.cpuQueue.PrefersResumes() { // The time of resumes shows no lasting overload.
 		s.cpuBacklogSince = now
 	}
 	s.hasCPUBacklog = s.isWaitingForCPU()

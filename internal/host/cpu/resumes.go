@@ -33,6 +33,9 @@ func (q *Queue) RecordResume() { q.resumes.count.Add(creditsPerResume) }
 // take only what their deadlines require.
 func (q *Queue) IsRecovering() bool { return q.resumes.isRecovering.Load() }
 
+// PrefersResumes reports whether deliveries wait for the handshakes of resumes. That ends once they have waited for too long.
+func (q *Queue) PrefersResumes() bool { return q.IsRecovering() && !q.resumes.isSuspended.Load() }
+
 // takeCredit is called by one goroutine at a time.
 func (r *resumeCredits) takeCredit() (isTaken bool) {
 	if isTaken = !r.isSuspended.Load() && r.count.Load() > 0; isTaken {

@@ -87,6 +87,7 @@ func (c *connection) startConnection() {
 }
 
 func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
+	growStack(0)
 	_ = c.SetDeadline(c.acceptedAt.Add(readHeaderTimeout)) // A closed socket fails the first read.
 	if err := encrypted.Handshake(); err != nil {
 		if header, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && header.Conn != nil {

@@ -115,3 +115,11 @@ func setBacklog(listener net.Listener, size int) {
 		}
 	}
 }
+
+// growStack gives its goroutine the stack of a key exchange while that has few frames to copy. index must be 0.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [20 << 10]byte
+	return frame[index]
+}
