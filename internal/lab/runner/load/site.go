@@ -93,8 +93,9 @@ func (w *worker) announceRaid(ctx context.Context, event workload.Event) {
 func (w *worker) sendAnnouncement(ctx context.Context, transport http.RoundTripper, url string, event workload.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, siteRequestTimeout)
 	defer cancel()
+	delay := event.At - w.clock.GetElapsed() - linksim.ClientRoundTrip/2 // The delay counts from the request's arrival.
 	body := fmt.Sprintf(`{"to": %q, "delay_seconds": %.3f, "spread_seconds": %v}`,
-		w.scenario.Streams[event.Stream].Name, max(event.At-w.clock.GetElapsed(), 0).Seconds(), computeSpreadSeconds(&event))
+		w.scenario.Streams[event.Stream].Name, max(delay, 0).Seconds(), computeSpreadSeconds(&event))
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 	if err != nil {
 		return err
