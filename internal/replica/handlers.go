@@ -67,7 +67,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		h.updateReplica(stream, func(r *Replica) { r.handleQuery(from, kind.NewestQuery, now) })
 	case *replicapb.Control_NewestAnswer:
 		if answer := kind.NewestAnswer; batch.ReceiverClockId == h.clock.id {
-			h.updateReplica(stream, func(r *Replica) { r.recordAnswer(h.clock.startedAt.Add(time.Duration(answer.Id)), answer.Number) })
+			h.updateReplica(stream, func(r *Replica) { r.handleAnswer(from, answer) })
 		}
 	case *replicapb.Control_Prefetch:
 		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })

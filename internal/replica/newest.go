@@ -11,7 +11,8 @@ import (
 )
 
 // An acknowledgement does not wait for replicas, so only the holders know the newest number. A query travels along
-// the chain of sources to one origin, and from there to the other, which would be a holder of any later epoch.
+// the chain of sources to one origin, and from there to the other, since one of the two is a holder of the next epoch.
+// Where that chain leaves a region, a replica with frequent queries also asks both origins itself, which takes one round trip.
 // If a query or its answer is lost, the next proof from after the request answers it.
 
 // queryInterval is the least time between two unanswered queries of a replica. The requests in between share one.
@@ -28,12 +29,21 @@ type newestQuery struct {
 	// answered is closed and reset when answeredAt advances. It is nil until a request waits.
 	answered chan struct{}
 	relayed  []relayedQuery
+	// originAnswers has the latest direct answers of the owner and of the backup.
+	originAnswers [2]originAnswer
+}
+
+// originAnswer states that a server was an origin of epoch after validAt, and knew no segment above number.
+type originAnswer struct {
+	epoch, number uint64
+	validAt       time.Time
 }
 
 // relayedQuery is a subscriber's query that waits for this replica's.
 type relayedQuery struct {
 	link       *link
 	id         int64
+	epoch      uint64
 	receivedAt time.Time
 }
 
@@ -76,21 +86,46 @@ func (r *Replica) requestQuery(since, now time.Time) {
 
 // sendQuery does nothing if no request waits.
 func (r *Replica) sendQuery(now time.Time) {
-	target, query := r.upstream.source, &replicapb.NewestQuery{Id: int64(now.Sub(r.hub.clock.startedAt))}
-	if r.isOrigin {
-		if target, query.OriginEpoch = r.location.Owner, r.location.Epoch; target == r.hub.options.Self {
-			target = r.location.Backup
+	if !r.query.answeredAt.Before(r.query.requestedAt) {
+		return
+	}
+	isFrequent := now.Sub(r.query.sentAt) < timeouts.ProofInterval
+	sendTo := func(target cluster.NodeID, originEpoch uint64) {
+		if target != "" && target != r.hub.options.Self {
+			query := &replicapb.NewestQuery{Id: int64(now.Sub(r.hub.clock.startedAt)), OriginEpoch: originEpoch}
+			r.hub.getLink(target).sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
+			r.query.sentAt = now
 		}
 	}
-	if target != "" && r.query.answeredAt.Before(r.query.requestedAt) {
-		r.query.sentAt = now
-		r.hub.getLink(target).sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
+	if !r.isOrigin {
+		sendTo(r.upstream.source, 0)
+	}
+	if r.isOrigin || isFrequent && r.hub.estimateRoundTrip(r.upstream.source) > 0 {
+		sendTo(r.location.Owner, r.location.Epoch)
+		sendTo(r.location.Backup, r.location.Epoch)
 	}
 }
 
-// handleQuery never relays the query of an origin, which could return to it. That of a replaced one stays unanswered.
+// handleAnswer records a relayed answer, or a direct one once both origins of one epoch have answered.
+func (r *Replica) handleAnswer(from cluster.NodeID, answer *replicapb.NewestAnswer) {
+	validAt := r.hub.clock.startedAt.Add(time.Duration(answer.Id))
+	if answer.OriginEpoch == 0 || r.isOrigin && answer.OriginEpoch == r.location.Epoch {
+		r.recordAnswer(validAt, answer.Number)
+		return
+	}
+	index := slices.Index([]cluster.NodeID{r.location.Owner, r.location.Backup}, from)
+	if index < 0 || answer.OriginEpoch != r.location.Epoch {
+		return
+	}
+	r.query.originAnswers[index] = originAnswer{answer.OriginEpoch, answer.Number, validAt}
+	if other := r.query.originAnswers[1-index]; other.epoch == answer.OriginEpoch {
+		r.recordAnswer(timing.GetEarlier(validAt, other.validAt), max(answer.Number, other.number))
+	}
+}
+
+// handleQuery never relays a query with an epoch, which could return to its sender. That of another epoch stays unanswered.
 func (r *Replica) handleQuery(from cluster.NodeID, query *replicapb.NewestQuery, now time.Time) {
-	received := relayedQuery{r.hub.getLink(from), query.Id, now}
+	received := relayedQuery{r.hub.getLink(from), query.Id, query.OriginEpoch, now}
 	switch {
 	case query.OriginEpoch != 0:
 		if r.isOrigin && query.OriginEpoch == r.location.Epoch {
@@ -115,7 +150,7 @@ func (r *Replica) getKnownNumber() uint64 {
 }
 
 func (r *Replica) sendAnswer(query relayedQuery) {
-	answer := &replicapb.NewestAnswer{Id: query.id, Number: r.getKnownNumber()}
+	answer := &replicapb.NewestAnswer{Id: query.id, Number: r.getKnownNumber(), OriginEpoch: query.epoch}
 	query.link.sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_NewestAnswer{NewestAnswer: answer}}, true)
 }
 

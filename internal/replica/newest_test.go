@@ -63,6 +63,43 @@ func TestConcurrentRequestsShareQueries(t *testing.T) {
 	})
 }
 
+// runDistantQueryTest has a replica and both origins in three regions, and the replica has sent frequent queries.
+func runDistantQueryTest(t *testing.T, test func(t *testing.T, c *testCluster, distant *Replica)) {
+	runRegionalClusterTest(t, map[cluster.NodeID]string{"owner": "north", "backup": "east", "a": "west"}, func(t *testing.T, c *testCluster) {
+		distant := c.startReplica("a", "backup")
+		time.Sleep(3 * time.Second)
+		for range 8 {
+			queryNewest(distant)
+		}
+		test(t, c, distant)
+	})
+}
+
+func TestFrequentQueriesTakeOneRoundTrip(t *testing.T) {
+	runDistantQueryTest(t, func(t *testing.T, c *testCluster, distant *Replica) {
+		c.network.setBlockRule(func(_, _ cluster.NodeID, carriesSegments bool) bool { return carriesSegments })
+		c.updateState(func() { c.publishStep(true); c.silent = true })
+		time.Sleep(time.Millisecond)
+		saved := c.listSaved()
+		if number, elapsed := queryNewest(distant); number != saved[len(saved)-1].Number || elapsed > roundTrip+queryInterval {
+			t.Errorf("answer = %d after %v, expected %d after %v", number, elapsed, saved[len(saved)-1].Number, roundTrip)
+		}
+	})
+}
+
+func TestDirectAnswerOfOneOriginIsNoAnswer(t *testing.T) {
+	runDistantQueryTest(t, func(t *testing.T, c *testCluster, distant *Replica) {
+		c.network.isolateServer("owner")
+		c.startEpoch("owner", "c")
+		c.updateState(func() { c.publishStep(true) })
+		time.Sleep(time.Millisecond)
+		saved := c.listSaved()
+		if number, _ := queryNewest(distant); number != 0 && number < saved[len(saved)-1].Number {
+			t.Errorf("answer = %d, expected none or at least %d", number, saved[len(saved)-1].Number)
+		}
+	})
+}
+
 func TestReplacedOriginGivesNoOutdatedAnswer(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, c *testCluster) {
 		former := c.acquireReplica("owner")

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const noSegment = math.MinInt32
@@ -38,6 +40,8 @@ type replica struct {
 	depth         int
 	// originRoundTrip is the sum of the round trips along the chain of sources.
 	originRoundTrip time.Duration
+	// A query before queriedUntil is a frequent one.
+	queriedUntil time.Duration
 	// fallbacks are the sources to try after source.
 	fallbacks []sourceCandidate
 	isRelay   bool
@@ -56,9 +60,22 @@ func (s *server) addReplica(at time.Duration, stream *stream) *replica {
 	return added
 }
 
-// computeQueryTime returns how long an exact join waits for the newest number: a query reaches one origin, which asks the other.
-func (r *replica) computeQueryTime() time.Duration {
-	return r.originRoundTrip + r.stream.owner.region.getRoundTrip(r.stream.backup.region)
+// sendQuery returns how long an exact join waits for the newest number. A query reaches one origin, which asks the
+// other. While a region's queries for a stream are frequent, it also asks both origins directly.
+func (r *replica) sendQuery(at time.Duration) time.Duration {
+	own, owner, backup := r.server.region, r.stream.owner.region, r.stream.backup.region
+	root := r
+	for range r.depth {
+		if root.source != nil && root.source.region == own {
+			root = cmp.Or(root.source.replicas[r.stream.index], root)
+		}
+	}
+	queryTime := r.originRoundTrip + owner.getRoundTrip(backup)
+	if at < root.queriedUntil {
+		queryTime = min(queryTime, max(own.getRoundTrip(owner), own.getRoundTrip(backup)))
+	}
+	root.queriedUntil = at + timeouts.ProofInterval
+	return queryTime
 }
 
 func (r *replica) markChanged() {

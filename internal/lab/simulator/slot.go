@@ -87,7 +87,7 @@ func (s *slot) sendFirstSegment(at time.Duration) {
 		s.sendHeaders(at)
 		r.scheduleCall(r, at+playlistTime, send)
 	case r.simulation.options.Access.ExactJoins:
-		r.scheduleCall(r, max(at, s.first.admittedAt+s.replica.computeQueryTime()), send)
+		r.scheduleCall(r, max(at, s.first.admittedAt+s.replica.sendQuery(at)), send)
 	default:
 		send(max(at, s.first.admittedAt))
 	}

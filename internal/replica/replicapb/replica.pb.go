@@ -383,7 +383,7 @@ type NewestQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the query in the sender's process, without suspensions.
 	Id int64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The epoch in which the sender is an origin, or 0.
+	// If not 0, only an origin of this epoch answers, and from its own state.
 	OriginEpoch   uint64 `protobuf:"varint,2,opt,name=origin_epoch,json=originEpoch,proto3" json:"origin_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,9 +435,11 @@ func (x *NewestQuery) GetOriginEpoch() uint64 {
 
 // NewestAnswer states that no segment above number had been acknowledged when the query id was sent.
 type NewestAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// That of the query. If it is not 0, the statement needs the other origin of this epoch too.
+	OriginEpoch   uint64 `protobuf:"varint,3,opt,name=origin_epoch,json=originEpoch,proto3" json:"origin_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *NewestAnswer) GetId() int64 {
 func (x *NewestAnswer) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *NewestAnswer) GetOriginEpoch() uint64 {
+	if x != nil {
+		return x.OriginEpoch
 	}
 	return 0
 }
@@ -1169,10 +1178,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x14\x10\x18\"@\n" +
 	"\vNewestQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12!\n" +
-	"\forigin_epoch\x18\x02 \x01(\x04R\voriginEpoch\"6\n" +
+	"\forigin_epoch\x18\x02 \x01(\x04R\voriginEpoch\"Y\n" +
 	"\fNewestAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"r\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
+	"\forigin_epoch\x18\x03 \x01(\x04R\voriginEpoch\"r\n" +
 	"\x05Relay\x12,\n" +
 	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
