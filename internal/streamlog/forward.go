@@ -137,16 +137,17 @@ func (s *Service) submitToOwner(ctx context.Context, route *logpb.Route, request
 	if owner != self {
 		s.options.Egress.ChargeBytes(len(request.Body))
 	}
-	response, err := callHolder(ctx, s.holders, owner, holder.SubmitUpload, request)
+	response, err := s.callOwner(ctx, owner, request)
 	for err != nil && timing.SleepFor(ctx, submitRetryDelay) {
-		response, err = callHolder(ctx, s.holders, owner, holder.SubmitUpload, request)
+		response, err = s.callOwner(ctx, owner, request)
 	}
 	cancel()
 	watcher.Wait()
 	return cmp.Or(response, redirect)
 }
 
-// waitForNewOwner returns a later route than route that does not name owner, or nil once ctx ends.
+// waitForNewOwner returns a later route than route that does not name owner, or the known route if owner has a new relay,
+// or nil once ctx ends.
 func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, route *logpb.Route) *logpb.Route {
 	startedAt := time.Now()
 	askedAt := startedAt
@@ -173,6 +174,9 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 			described := s.describeStream(ctx, newest.Backup, request)
 			isBackupInformed = described.GetRoute().GetEpoch() >= newest.Epoch
 			newest = s.getKnownRoute(stream)
+			if described == nil && !isNewOwner(newest) && newest.Owner != string(s.options.Self.ID) && !s.options.IsSaturated() && s.findRelay(ctx, stream, newest) {
+				return newest
+			}
 		}
 		if !isNewOwner(newest) && ctx.Err() == nil && (!isBackupInformed || time.Since(startedAt) > inspectionDelay) {
 			if newest.GetOwner() != "" {

@@ -222,10 +222,19 @@ func (h holderServer) SubmitUpload(ctx context.Context, request *logpb.SubmitReq
 	if problem, isRefused := errors.AsType[*api.Problem](upload.ReserveBytes(len(request.Body))); isRefused {
 		return &logpb.SubmitResponse{Problem: logpb.EncodeProblem(problem)}, nil
 	}
+	if target := request.RelayTarget; target != "" {
+		request.RelayTarget = ""
+		h.service.options.Egress.ChargeBytes(len(request.Body))
+		return callHolder(ctx, h.service.holders, target, holder.SubmitUpload, request)
+	}
 	return localHolder{h.service}.SubmitUpload(ctx, request)
 }
 
 func (h holderServer) DescribeStream(ctx context.Context, request *logpb.DescribeRequest) (*logpb.DescribeResponse, error) {
+	if target := request.RelayTarget; target != "" {
+		request.RelayTarget = ""
+		return callHolder(ctx, h.service.holders, target, holder.DescribeStream, request)
+	}
 	return localHolder{h.service}.DescribeStream(ctx, request)
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // interregionalConn discards all bytes while isCut is set.
@@ -85,10 +84,38 @@ func TestServerThatIsCutOffFromBothHoldersSavesAnUpload(t *testing.T) {
 		if repeated := owner.serveRequest(newUpload("a", 3, makeBody("a", 3))); repeated.Code != http.StatusCreated && repeated.Code != http.StatusOK {
 			t.Fatalf("repetition at the owner = %d %s, expected a save", repeated.Code, repeated.Body)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if status != http.StatusCreated {
-				t.Errorf("upload 30 s after the cut = %d, expected 201", status)
+		if status != http.StatusCreated {
+			t.Errorf("upload 30 s after the cut = %d, expected 201", status)
+		}
+		time.Sleep(2 * time.Second)
+		startedAt = time.Now()
+		if status := cutOff.serveRequest(newUpload("a", 4, makeBody("a", 4))).Code; status != http.StatusCreated || time.Since(startedAt) > ownerCheckDelay {
+			t.Errorf("the next upload = %d after %v, expected 201 through the relay at once", status, time.Since(startedAt))
+		}
+	})
+}
+
+// A second copy through a relay would double the load of the full link.
+func TestUploadOnAFullLinkUsesNoRelay(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delayed writes.
+		c, latency := startCluster(t, 4, 1), new(atomic.Int64)
+		c.servers[0].publishSegments(t, 0, 1)
+		owner, _ := c.getHolders()
+		sender := c.getBystander()
+		c.fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
+			if from != sender.options.Self.ID {
+				return connection
 			}
-		})
+			return &latencyConn{Conn: connection, latency: latency}
+		}
+		sender.publishSegments(t, 2, 2)
+		for index, queueTime := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second} {
+			latency.Store(int64(queueTime))
+			sender.publishSegments(t, index+3, index+3)
+			if actual := sender.relays.getRelay(string(owner.options.Self.ID)); actual != "" {
+				t.Errorf("relay behind a queue of %v = %q, expected none", queueTime, actual)
+			}
+		}
 	})
 }

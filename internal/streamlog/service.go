@@ -131,6 +131,8 @@ type Service struct {
 	endLifetime context.CancelFunc
 	tasks       sync.WaitGroup // The I/O that the node has started.
 
+	relays relayTable
+
 	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
 	node *ownership.Node
 	// unconfirmedRecords is Options.HeldStreams, unless Run has found an intact metadata store. The node drops a record

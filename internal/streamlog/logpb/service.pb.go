@@ -7,12 +7,14 @@
 package logpb
 
 import (
-	accesspb "bitlark.example/bitlark/internal/access/accesspb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
 )
 
 const (
@@ -164,6 +166,8 @@ type SubmitRequest struct {
 	Open bool `protobuf:"varint,21,opt,name=open,proto3" json:"open,omitempty"`
 	// Set in a request of ffmpeg, whose broadcast the owner chooses.
 	Run *RunFile `protobuf:"bytes,22,opt,name=run,proto3" json:"run,omitempty"`
+	// Unless empty, the server to which the receiver passes the request.
+	RelayTarget string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
 	// Set if body is a part of the segment.
 	Part          *PartUpload `protobuf:"bytes,23,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -289,6 +293,13 @@ func (x *SubmitRequest) GetRun() *RunFile {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetRelayTarget() string {
+	if x != nil {
+		return x.RelayTarget
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetPart() *PartUpload {
@@ -609,6 +620,8 @@ type DescribeRequest struct {
 	SaveRecord bool `protobuf:"varint,5,opt,name=save_record,json=saveRecord,proto3" json:"save_record,omitempty"`
 	// Unless 0, a segment that the sender has failed to deliver to a client. The server keeps it for the retry.
 	RefusedNumber uint64 `protobuf:"varint,50,opt,name=refused_number,json=refusedNumber,proto3" json:"refused_number,omitempty"`
+	// The same as in SubmitRequest.
+	RelayTarget   string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +696,13 @@ func (x *DescribeRequest) GetRefusedNumber() uint64 {
 		return x.RefusedNumber
 	}
 	return 0
+}
+
+func (x *DescribeRequest) GetRelayTarget() string {
+	if x != nil {
+		return x.RelayTarget
+	}
+	return ""
 }
 
 type DescribeResponse struct {
@@ -1126,7 +1146,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xbf\x03\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xe2\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -1143,7 +1163,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	" \x01(\x06R\trequestId\x12,\n" +
 	"\x12unused_index_count\x18\x14 \x01(\x04R\x10unusedIndexCount\x12\x12\n" +
 	"\x04open\x18\x15 \x01(\bR\x04open\x12)\n" +
-	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\x12.\n" +
+	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\x12!\n" +
+	"\frelay_target\x18< \x01(\tR\vrelayTarget\x12.\n" +
 	"\x04part\x18\x17 \x01(\v2\x1a.bitlark.ingest.PartUploadR\x04part\"\x88\x01\n" +
 	"\n" +
 	"PartUpload\x12\x14\n" +
@@ -1170,7 +1191,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\xdd\x01\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x80\x02\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
@@ -1178,7 +1199,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
 	"saveRecord\x12%\n" +
-	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\"\x93\x03\n" +
+	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12!\n" +
+	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\x93\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
