@@ -65,7 +65,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 	if err != nil {
 		return err
 	}
-	log, err := segmentlog.Open(filepath.Join(settings.DataDir, "segments"), segmentlog.Options{Logger: m.Logger, Metrics: m.Metrics})
+	log, err := segmentlog.Open(filepath.Join(settings.DataDir, logDirectoryName), segmentlog.Options{Logger: m.Logger, Metrics: m.Metrics})
 	if err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
@@ -123,7 +123,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
-		HeldStreams: heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
+		StoppedBootIDs: s.recordBoot(settings.DataDir),
+		HeldStreams:    heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
 		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
 		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})

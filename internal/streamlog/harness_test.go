@@ -278,6 +278,11 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 		UploadBudget:     requestbody.NewBudget(testMaxSegmentBytes),
 		MaxSegmentBytes:  testMaxSegmentBytes, MaxBitrateBps: testBitrateBps, Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
+	if len(log.ListEntries()) > 0 { // An empty disk is a new data-dir.
+		for bootID := range self.BootID {
+			options.StoppedBootIDs = append(options.StoppedBootIDs, bootID)
+		}
+	}
 	if c.changeOptions != nil {
 		c.changeOptions(&options)
 	}

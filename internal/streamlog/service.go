@@ -89,6 +89,8 @@ type Options struct {
 	MayBeTakenDown func(number uint64) bool
 	// HeldStreams is a result of ListHeldStreams in the previous process, or nil.
 	HeldStreams []ownership.HeldStream
+	// StoppedBootIDs are earlier processes of this server that have provably ended.
+	StoppedBootIDs []cluster.BootID
 	// SaveRecord, unless nil, precedes each write of a segment and each report of a broadcast's end. It makes ListHeldStreams
 	// durable, unless the durable record of stream has reached epoch. Its error fails that write or report.
 	SaveRecord       func(stream string, epoch uint64) error
@@ -163,6 +165,7 @@ func New(options Options) (*Service, error) {
 		MayLackEntries:     options.Log.MayLackEntries(),
 		HasConfirmedDamage: options.Log.HasConfirmedDamage(),
 		HeldStreams:        options.HeldStreams,
+		StoppedBootIDs:     options.StoppedBootIDs,
 		MaxBitrateBps:      options.MaxBitrateBps,
 		MaxSegmentBytes:    options.MaxSegmentBytes,
 	})

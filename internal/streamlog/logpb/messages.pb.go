@@ -1925,7 +1925,9 @@ type TailReport struct {
 	// True if the sender has read wrong bytes after newest at its start. They are a torn write, or hide newer segments.
 	MayLackTail bool `protobuf:"varint,6,opt,name=may_lack_tail,json=mayLackTail,proto3" json:"may_lack_tail,omitempty"`
 	// How long the broadcast has not uploaded, or 0 unless it was overdue while the sender held the epoch.
-	IdleNanos     int64 `protobuf:"varint,7,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	IdleNanos int64 `protobuf:"varint,7,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	// True if the sender has proof that the queried process has ended. Otherwise the sender may be its duplicate.
+	HasStopProof  bool `protobuf:"varint,40,opt,name=has_stop_proof,json=hasStopProof,proto3" json:"has_stop_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2009,13 @@ func (x *TailReport) GetIdleNanos() int64 {
 		return x.IdleNanos
 	}
 	return 0
+}
+
+func (x *TailReport) GetHasStopProof() bool {
+	if x != nil {
+		return x.HasStopProof
+	}
+	return false
 }
 
 // Assignment names the upload to which an owner has assigned a number. It has no payload.
@@ -2710,7 +2719,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\bR\x06closed\x12'\n" +
-	"\x0fstored_position\x18\x04 \x01(\x04R\x0estoredPosition\"\xe8\x01\n" +
+	"\x0fstored_position\x18\x04 \x01(\x04R\x0estoredPosition\"\x8e\x02\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2721,7 +2730,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\bstate_id\x18\x05 \x01(\x06R\astateId\x12\"\n" +
 	"\rmay_lack_tail\x18\x06 \x01(\bR\vmayLackTail\x12\x1d\n" +
 	"\n" +
-	"idle_nanos\x18\a \x01(\x03R\tidleNanos\"?\n" +
+	"idle_nanos\x18\a \x01(\x03R\tidleNanos\x12$\n" +
+	"\x0ehas_stop_proof\x18( \x01(\bR\fhasStopProof\"?\n" +
 	"\n" +
 	"Assignment\x121\n" +
 	"\asegment\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\"'\n" +

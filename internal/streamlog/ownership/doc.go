@@ -29,6 +29,7 @@
 //  4. An upload has one number. While an unresolved range may contain the upload, its retry gets 503.
 //  5. At most one pair saves. A pair needs a holder's lease or a quorum of the record's voters (isolation.go).
 //     A jump needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each holder.
+//     Two restarts suffice only if one proves the end of its predecessor, or the record has too few voters (duplicates.go).
 //  6. Silence, a refused connection and a single new process prove no stop. A timeout can start a sealed takeover,
 //     which is safe whether or not the partner runs.
 //  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go).

@@ -21,10 +21,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	voters := s.node.voters.getVoters(co.transition.roster, owner.ID, backup.ID)
 	next.Voters, next.JumpQuorum, next.ColocatedVoters = voters.processes, countJumpQuorum(len(voters.processes)), voters.colocated
 	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
-	if reason == ReasonJump && len(s.recoverer.recovery.tailReports) < 2 {
-		next.ExpiredHolders = []metadata.Holder{previous.Owner, previous.Backup}
-		next.RemovedHolders = s.recoverer.collectStopEvidence().RemovedHolders
-	}
+	s.recoverer.addStopConditions(reason, &next)
 	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.SegmentRecord
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	HasConfirmedDamage bool
 	// HeldStreams is a result of ListHeldStreams in the previous process.
 	HeldStreams []HeldStream
+	// StoppedBootIDs are earlier processes of this server that have provably ended.
+	StoppedBootIDs []cluster.BootID
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare.
 	MaxBitrateBps int64
 	// MaxSegmentBytes bounds the sum of the parts of a segment.
@@ -53,6 +55,7 @@ type Node struct {
 	maxBitrateBps                      int64
 	maxSegmentBytes                    int
 	mayLackEntries, hasConfirmedDamage bool
+	stoppedBootIDs                     []cluster.BootID
 
 	startedAt time.Time
 	now       time.Time
@@ -103,6 +106,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		maxSegmentBytes:    options.MaxSegmentBytes,
 		mayLackEntries:     options.MayLackEntries,
 		hasConfirmedDamage: options.HasConfirmedDamage,
+		stoppedBootIDs:     options.StoppedBootIDs,
 		startedAt:          now,
 		now:                now,
 		streamsByName:      make(map[string]*stream),

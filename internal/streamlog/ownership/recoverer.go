@@ -44,7 +44,9 @@ type recovery struct {
 	// silentSince is the last sign of a holder that has not restarted.
 	silentSince time.Time
 	nextAskAt   time.Time
-	answered    bool // A holder that has not restarted has answered.
+	// hasStopProof is true once a tail report has proved the end of a holder.
+	hasStopProof bool
+	answered     bool // A holder that has not restarted has answered.
 
 	// jumpVotes has the revision of the record under which each process has voted for a jump.
 	jumpVotes         map[metadata.Holder]int64
@@ -127,6 +129,9 @@ func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailRep
 		report.idleSince = s.node.now.Add(-time.Duration(answer.IdleNanos))
 	}
 	isRecovering := rc.recovery != nil && answer.Epoch == s.record.Epoch
+	if isRecovering && answer.HasStopProof {
+		rc.recovery.hasStopProof = true
+	}
 	if answer.Newest != nil {
 		report.newest = rc.newRecoveredEntry(logpb.DecodeSegment(answer.Newest), body)
 		report.storedKey = report.newest.getKey()
@@ -161,6 +166,8 @@ func (rc *recoverer) findRecoveryReason() Reason {
 	s := rc.stream
 	owner, backup := rc.recovery.tailReports[s.record.Owner.ID], rc.recovery.tailReports[s.record.Backup.ID]
 	switch {
+	case rc.mayHoldersBeDuplicates() && !rc.haveVotersExcludedPair():
+		return reasonNone
 	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn):
 		return ReasonRestart
 	case owner != nil && backup != nil:
@@ -200,6 +207,10 @@ func (n *Node) ExplainBlockedRecovery(name string) *api.Problem {
 		return nil
 	}
 	evidence := s.recoverer.collectStopEvidence()
+	if s.recoverer.mayHoldersBeDuplicates() && !s.recoverer.haveVotersExcludedPair() {
+		return newUnavailable("the holders of stream %q have restarted on a new machine boot or data-dir, and too few of its voters %v exclude that their predecessors still run; "+
+			"start those voters, or run `bitlark remove` for each that has stopped permanently", name, listHolderIDs(s.record.Voters))
+	}
 	if evidence.ProvesStop(s.record) {
 		return nil
 	}

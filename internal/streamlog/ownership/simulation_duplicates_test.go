@@ -10,7 +10,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // newDomainSimulation distributes the servers round-robin over domainCount failure domains, and those over the regions.
@@ -45,7 +44,7 @@ func (sim *simulation) listDomainServers(members ...*server) []*server {
 func (sim *simulation) startDuplicate(original *server, partitioned []*server, copiedDisk disk) {
 	index := slices.Index(sim.servers, original)
 	duplicate := newServer(sim, index, 0)
-	duplicate.member, duplicate.disk = original.member, copiedDisk
+	duplicate.member, duplicate.disk, duplicate.isNewMachine = original.member, copiedDisk, true
 	sim.logEvent("a duplicate of %s starts with %d entries", original.member.ID, len(copiedDisk))
 	for _, s := range partitioned {
 		if s.routes == nil {
@@ -115,7 +114,7 @@ func TestDuplicateSchedules(t *testing.T) {
 	}
 }
 
-// The voters are the original processes and still vote for the pair, so a jump that required their votes would wait.
+// The voters are the original processes and still vote for the pair.
 func TestDuplicatesOfBothHoldersGiveNoSecondOwner(t *testing.T) {
 	sim := newDomainSimulation(1, 1, 7, 7)
 	sim.startBroadcaster(0, false)
@@ -135,9 +134,24 @@ func TestDuplicatesOfBothHoldersGiveNoSecondOwner(t *testing.T) {
 		sim.broadcasters[1].side = sim.listOtherServers(partitioned...)
 		sim.runFor(time.Minute)
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if sim.violation != nil {
-			t.Errorf("violation = %v, expected none", sim.violation)
+	sim.requireNoViolation(t)
+}
+
+func TestRebootOfBothHoldersNeedsTheVotersAndARestartDoesNot(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		sim := startIdleBroadcast(t)
+		epoch := sim.record.Epoch
+		for _, holder := range sim.listHolders() {
+			holder.isNewMachine = isReboot
 		}
-	})
+		sim.restartHolders(time.Second)
+		if sim.runFor(6 * time.Second); (sim.record.Epoch == epoch) != isReboot {
+			t.Errorf("reboot %t: epoch after 6 s = %d, and was %d; expected a new one only without a reboot", isReboot, sim.record.Epoch, epoch)
+		}
+		sim.runFor(8 * time.Second)
+		if outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1))); !outcome.Created {
+			t.Errorf("reboot %t: upload after 14 s = %+v, expected the broadcast to continue", isReboot, outcome)
+		}
+		sim.requireNoViolation(t)
+	}
 }

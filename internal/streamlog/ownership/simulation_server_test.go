@@ -32,6 +32,11 @@ type server struct {
 	member cluster.Member
 	node   *ownership.Node // Nil while the process is down.
 
+	// stoppedBootIDs are the earlier processes since the last start with an empty disk.
+	stoppedBootIDs []cluster.BootID
+	// isNewMachine makes the next process start without stoppedBootIDs, as a duplicate does, or one after a reboot.
+	isNewMachine bool
+
 	disk disk
 	// residue holds deleted entries and failed writes, which may reappear after a restart.
 	residue  disk
@@ -83,12 +88,15 @@ func (s *server) startProcess() {
 	for _, key := range s.disk.listKeys() {
 		entries = append(entries, s.disk[key])
 	}
+	if s.stoppedBootIDs = append(s.stoppedBootIDs, s.member.BootID); len(entries) == 0 && s.heldStreams == nil || s.isNewMachine {
+		s.stoppedBootIDs, s.isNewMachine = nil, false
+	}
 	s.member.BootID++
 	s.checkpoint = metadata.Checkpoint{}
 	s.draining, s.pausedUntil, s.lastContact, s.roster = false, time.Time{}, time.Time{}, cluster.NewRoster(nil)
 	node, err := ownership.NewNode(sim.now, ownership.Options{
 		Self: metadata.Holder{ID: s.member.ID, BootID: s.member.BootID}, Membership: s, Effects: s,
-		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries, HeldStreams: s.heldStreams, MaxSegmentBytes: maxSegmentBytes,
+		Random: rand.New(rand.NewPCG(sim.random.Uint64(), 0)), Entries: entries, HeldStreams: s.heldStreams, StoppedBootIDs: s.stoppedBootIDs, MaxSegmentBytes: maxSegmentBytes,
 	})
 	if err != nil {
 		panic(err)

@@ -24,8 +24,11 @@ type StopEvidence struct {
 // A process with another boot ID may be a duplicate of one that still runs behind a partition. The proof
 // therefore holds if the new processes of any one failure domain are duplicates.
 func (e StopEvidence) ProvesStop(record metadata.StreamRecord) bool {
-	return len(e.listUnknownHolders(record)) == 0 ||
-		e.countVotes(record, record.Voters) >= record.JumpQuorum && e.countVotes(record, record.PreviousVoters) >= record.PreviousJumpQuorum
+	return len(e.listUnknownHolders(record)) == 0 || e.hasQuorum(record)
+}
+
+func (e StopEvidence) hasQuorum(record metadata.StreamRecord) bool {
+	return e.countVotes(record, record.Voters) >= record.JumpQuorum && e.countVotes(record, record.PreviousVoters) >= record.PreviousJumpQuorum
 }
 
 // listUnknownHolders returns the holders of record that have neither restarted nor been removed.

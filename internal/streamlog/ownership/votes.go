@@ -84,7 +84,7 @@ func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.Pair
 func (rc *recoverer) requestJumpVotes() {
 	s := rc.stream
 	r, now := rc.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || len(r.tailReports) > 1 || rc.hasRunningHolder() {
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || (len(r.tailReports) > 1 && !rc.mayHoldersBeDuplicates()) || rc.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
