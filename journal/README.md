@@ -28,6 +28,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [directory-at-full-scale](directory-at-full-scale.md): A directory node at full scale
 - [disk-faults](disk-faults.md): A faulty disk is named
 - [displaced-priority](displaced-priority.md): Displaced viewers outrank new ones on a full fleet
+- [duplicates-of-both-holders](duplicates-of-both-holders.md): Two restarts are no proof
 - [egress-scheduler](egress-scheduler.md): Egress scheduler
 - [etcd-access](etcd-access.md): How nodes use etcd
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
@@ -92,6 +93,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP
 - [refused-fetch-pins](refused-fetch-pins.md): A refused fetch pins its segment
 - [region-evacuation](region-evacuation.md): Evacuating a cut-off region
+- [relayed-uploads](relayed-uploads.md): Uploads through a third server
 - [release-details](release-details.md): What the releases up to 0.6.0 changed, and what each fix cost
 - [remaining-ffmpeg-losses](remaining-ffmpeg-losses.md): The remaining losses of ffmpeg's files
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
