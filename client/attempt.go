@@ -39,7 +39,7 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 		started = v.newAttempt()
 	}
 	target := v.slotURL
-	if !step.IsPoll {
+	if !step.IsPoll || v.getOffset() > 0 { // The Link of a response that has ended early would skip the rest of its segment.
 		target = v.buildLiveURL(step, &v.options)
 	}
 	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)

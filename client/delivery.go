@@ -50,9 +50,8 @@ type Delivery struct {
 	Body []byte
 }
 
-// readDelivery parses the headers of a 200 response, and reads its content from body.
-func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
-	header := response.Header
+// parseDeliveryHeaders parses the headers of a 200 response.
+func parseDeliveryHeaders(header http.Header) (Delivery, error) {
 	delivery := Delivery{
 		Discontinuity: getHeader(header, api.HeaderDiscontinuity) == "1",
 		Server:        getHeader(header, api.HeaderServer),
@@ -62,14 +61,21 @@ func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
 	if delivery.Number, err = strconv.ParseUint(getHeader(header, api.HeaderSegment), 10, 64); err != nil {
 		return Delivery{}, fmt.Errorf("parse %s header: %w", api.HeaderSegment, err)
 	}
-	if delivery.Gap, err = parseGap(getHeader(header, api.HeaderGap)); err != nil {
+	delivery.Gap, err = parseGap(getHeader(header, api.HeaderGap))
+	return delivery, err
+}
+
+// readDelivery reads the content of a 200 response from body.
+func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
+	delivery, err := parseDeliveryHeaders(response.Header)
+	if err != nil {
 		return Delivery{}, err
 	}
 	if delivery.Body, err = readSegmentBody(body, response.ContentLength); err != nil {
 		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
 	}
 	delivery.Digest = sha256.Sum256(delivery.Body)
-	if !strings.Contains(getHeader(header, api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
+	if !strings.Contains(getHeader(response.Header, api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
 		return Delivery{}, fmt.Errorf("segment %d: %w", delivery.Number, ErrDigestMismatch)
 	}
 	return delivery, nil

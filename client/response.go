@@ -14,12 +14,14 @@ import (
 // receiveResponse reads and closes a 200 or 204. If it is complete, the round ends.
 func (v *Viewer) receiveResponse(current *attempt, response *http.Response) error {
 	link, err := parseNextLink(current.request.URL, response.Header)
+	isStreamed := v.isStreamed(response)
 	if now := v.readClock(); err == nil && v.policy.IsInFlight(current.id) {
 		v.slotURL = link // The slot exists even if the body fails.
 		if standbys := getHeader(response.Header, api.HeaderStandby); standbys != "" {
 			v.policy.SetStandbys(parseStandbys(standbys))
 		}
 		v.bodyDeadline = parseBodyDeadline(now, response.Header)
+		v.policy.SetExpectsParts(isStreamed)
 		v.policy.RecordHeaders(now, current.id, v.bodyDeadline)
 		v.applyPolicy(now)
 	}
@@ -29,7 +31,9 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		defer response.Body.Close()
 		// Other attempts are canceled now, but the body of one may complete first. It then ends the round.
 		v.responseMu.Lock()
-		if err = cmp.Or(err, current.request.Context().Err()); err == nil && hasBody {
+		if err = cmp.Or(err, current.request.Context().Err()); err == nil && isStreamed {
+			delivery, hasBody, err = current.readStreamedBody(response)
+		} else if err == nil && hasBody {
 			current.body = bodyReader{attempt: current, content: response.Body, contentLength: response.ContentLength}
 			delivery, err = readDelivery(response, &current.body)
 		}
@@ -46,7 +50,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		return nil
 	}
 	now := v.readClock()
-	v.policy.RecordCompletion(now, current.id, !hasBody)
+	v.policy.RecordCompletion(now, current.id, !hasBody && !isStreamed)
 	v.slotURL, v.idleAttempt, current.body = link, current, bodyReader{}
 	v.endRound(now)
 	return nil

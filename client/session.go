@@ -30,6 +30,7 @@ type session struct {
 	previousNumber     uint64
 	lastTransfer       api.TransferReport
 	raid               raidState
+	partial            partialSegment
 }
 
 // continuity decides whether the next delivery is a discontinuity.
@@ -164,6 +165,10 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 	}
 	if !options.ExactJoins {
 		query.Set(api.QueryMaxStale, strconv.FormatFloat(timeouts.MaxFirstProofAge.Seconds(), 'f', -1, 64))
+	}
+	if options.OnPart != nil {
+		query.Set(api.QueryParts, "1")
+		query.Set(api.QueryOffset, strconv.Itoa(s.getOffset()))
 	}
 	if options.Region != "" {
 		query.Set(api.QueryRegion, options.Region)

@@ -50,6 +50,11 @@ type ViewerOptions struct {
 	// ExactJoins makes the first segment of a join or a switch the newest that was acknowledged before the request, which
 	// costs round trips to the stream's holders. By default that holds 2.5 s before the request, and newer segments follow at once.
 	ExactJoins bool
+	// OnPart, if set, makes the Viewer receive each segment as its parts are saved. It is called during ReceiveSegment with
+	// each byte once and in order, also across servers, and must not block. ReceiveSegment still returns each whole
+	// segment. One that is abandoned after some of its bytes is covered by the next Gap. While parts
+	// arrive, the Viewer leaves a silent server 1.5 s sooner than StallTimeout.
+	OnPart func(PartialDelivery)
 	// Transport receives one RoundTrip call per HTTP exchange, and at most three at a time. The Viewer
 	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
 	// Default: NewViewerTransport of a clone of http.DefaultTransport that tries each address of a host name.
@@ -153,6 +158,7 @@ func (v *Viewer) receiveSegment(ctx context.Context) (Delivery, error) {
 		}
 		v.pendingStream = ""
 		if delivery, err := v.runRound(ctx); delivery.Stream != "" || err != nil {
+			v.passRemainder(&delivery)
 			return delivery, err
 		}
 	}

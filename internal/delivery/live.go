@@ -49,6 +49,9 @@ type poll struct {
 	isOversized bool
 	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
 	refuseAt time.Time
+	streamed streamedBody
+	// headerDeadline is the result of getHeaderDeadline.
+	headerDeadline time.Time
 	// linkValue and timeoutValue save the allocation of two header values.
 	linkValue, timeoutValue [1]string
 }
@@ -89,7 +92,7 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 // openPoll leaves the Session open only if it returns nil.
 func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
-		p.after = 0 // The number belongs to the previous stream.
+		p.after, p.parts.offset = 0, 0 // The number belongs to the previous stream.
 	}
 	p.acceptsProcessing = api.AcceptsProcessing(request)
 	p.skipsHold = slices.ContainsFunc(request.Header["Prefer"], func(value string) bool { return strings.Contains(value, api.PreferNoHold) })
@@ -136,6 +139,9 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 			p.Close()
 		}
 	}()
+	if p.streamed.hasBegun {
+		return p.streamParts(ctx, writer), nil
+	}
 	for header := writer.Header(); ; p.grantedBytes = 0 {
 		if wait, err = p.chooseNext(ctx, writer); wait.Changed != nil {
 			return wait, nil
@@ -147,10 +153,10 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 			return wait, err
 		}
 		if p.service.setLiveHeaders(header); p.body == nil {
-			p.commitResponse(header)
-			header[api.HeaderServer] = p.service.serverValue
-			writer.WriteHeader(http.StatusNoContent)
+			p.writeNoContent(writer)
 			return wait, nil
+		} else if p.streamed.number != 0 {
+			return p.streamParts(ctx, writer), nil
 		}
 		err = p.sendBody(ctx, writer)
 		if errors.Is(err, egress.ErrNoProcessor) {
@@ -163,6 +169,12 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 	}
 }
 
+func (p *poll) writeNoContent(writer http.ResponseWriter) {
+	p.commitResponse(writer.Header(), 0)
+	writer.Header()[api.HeaderServer] = p.service.serverValue
+	writer.WriteHeader(http.StatusNoContent)
+}
+
 func (s *Service) setLiveHeaders(header http.Header) {
 	api.SetPlaybackHeaders(header)
 	header["Cache-Control"] = s.noStoreValue
@@ -171,7 +183,7 @@ func (s *Service) setLiveHeaders(header http.Header) {
 func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	header := writer.Header()
 	transfer := egress.Transfer{
-		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHoldDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
+		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.headerDeadline, ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
 	}
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)
@@ -193,7 +205,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	}
 	chunkDeadline := transfer.Deadline
 	transfer.PrepareHeaders = func(startAt time.Time) time.Time {
-		p.commitResponse(header)
+		p.commitResponse(header, p.body.Number)
 		p.startDeadline(ctx, header, startAt)
 		return chunkDeadline
 	}
@@ -205,11 +217,11 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 }
 
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
-// leaves no slot here, and takes none from another server.
-func (p *poll) commitResponse(header http.Header) {
+// leaves no slot here, and takes none from another server. sentNumber is 0 for a 204.
+func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
 	next := p.SessionRequest
-	if next.Token, next.Hops = p.SignToken(), 0; p.body != nil {
-		next.after = p.body.Number
+	if next.Token, next.Hops = p.SignToken(), 0; sentNumber != 0 {
+		next.after, next.parts.offset = sentNumber, 0
 	}
 	link := next.appendURL(append(make([]byte, 0, 256), '<'), p.service.options.Self.PublicURL)
 	p.linkValue[0] = string(append(link, `>; rel="next"`...))

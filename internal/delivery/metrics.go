@@ -8,17 +8,18 @@ import (
 )
 
 type metrics struct {
-	admissions       *prometheus.CounterVec
-	redirects        *prometheus.CounterVec
-	refusals         *prometheus.CounterVec
-	deliveries       prometheus.Counter
-	failedDeliveries prometheus.Counter
-	gaps             prometheus.Counter
-	expiredSlots     prometheus.Counter
-	evictedSlots     prometheus.Counter
-	shedSlots        prometheus.Counter
-	droppedMessages  prometheus.Counter
-	segmentAge       prometheus.Histogram
+	admissions        *prometheus.CounterVec
+	redirects         *prometheus.CounterVec
+	refusals          *prometheus.CounterVec
+	streamedResponses *prometheus.CounterVec
+	deliveries        prometheus.Counter
+	failedDeliveries  prometheus.Counter
+	gaps              prometheus.Counter
+	expiredSlots      prometheus.Counter
+	evictedSlots      prometheus.Counter
+	shedSlots         prometheus.Counter
+	droppedMessages   prometheus.Counter
+	segmentAge        prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, getLoad func() placement.ServerLoad, countAudience func() int) *metrics {
@@ -41,16 +42,17 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
 	return &metrics{
-		admissions:       newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
-		redirects:        newCounterVec("redirects_total", "Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
-		refusals:         newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link, address_limit, repeat_limit or oversized.", "cause"),
-		deliveries:       newCounter("segments_total", "Segments written to viewers."),
-		failedDeliveries: newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
-		gaps:             newCounter("gaps_total", "Responses with a gap marker."),
-		evictedSlots:     newCounter("evicted_slots_total", "Slots removed because a repair was late."),
-		shedSlots:        newCounter("shed_slots_total", "Slots removed because their segment had no CPU time by its deadline."),
-		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
-		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
+		admissions:        newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
+		redirects:         newCounterVec("redirects_total", "Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
+		refusals:          newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link, address_limit, repeat_limit or oversized.", "cause"),
+		streamedResponses: newCounterVec("streamed_responses_total", "Responses with parts, by their end: whole, early or aborted.", "end"),
+		deliveries:        newCounter("segments_total", "Segments written to viewers."),
+		failedDeliveries:  newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
+		gaps:              newCounter("gaps_total", "Responses with a gap marker."),
+		evictedSlots:      newCounter("evicted_slots_total", "Slots removed because a repair was late."),
+		shedSlots:         newCounter("shed_slots_total", "Slots removed because their segment had no CPU time by its deadline."),
+		expiredSlots:      newCounter("expired_slots_total", "Slots removed because they were idle."),
+		droppedMessages:   newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
 		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "segment_age_seconds", Help: "Time from a save to the headers of a live body other than a first one.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 1.5, 2, 3, 4, 5, 6},

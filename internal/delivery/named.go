@@ -20,10 +20,8 @@ func (s *Session) PrefetchPredecessors() { s.slot.audience.replica.PrefetchPrede
 // FetchSegment returns a segment of the session's stream, from memory or from another server. It
 // returns within timeouts.HoldTime of the request.
 func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
-	for _, retained := range s.slot.audience.replica.GetSnapshot().Segments {
-		if retained.Number == number {
-			return retained, nil
-		}
+	if retained := findSegment(s.slot.audience.replica.GetSnapshot(), number); retained != nil {
+		return retained, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
 	defer cancel()

@@ -25,13 +25,18 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		if err != nil {
 			return wait, err
 		}
-		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHoldDeadline(), p.deferredUntil), proven.expiresAt
+		p.headerDeadline = p.getHeaderDeadline(proven.Snapshot)
+		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.headerDeadline, p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (p.after > 0 || !proven.Ended)
 		// The viewer lacks a segment for which it has no credit. Only a later one can carry the marker.
 		isWithheld := !hasNext && newest != nil && newest.Number > p.after && (p.after > 0 || !proven.Ended)
 		var switchAt time.Time
 		if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid { // A 204 ends the countdown.
 			switchAt, holdDeadline = notice.SwitchAt, timing.GetEarlier(holdDeadline, notice.SwitchAt)
+		}
+		mayStream := p.mayStream(proven, switchAt)
+		if mayStream && p.chooseParts(proven) {
+			return egress.Wait{}, nil
 		}
 		wait = egress.Wait{GrantFrom: p.allowance.GetReadyTime(), MaxGrantBytes: p.getMaxLiveBytes()}
 		wait.NeedsGrant = p.canWaitForGrant() && (!hasNext || len(findOldestAbove(proven.Snapshot, after).Body) <= wait.MaxGrantBytes)
@@ -92,6 +97,9 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			return wait, nil
 		}
 		wait.Changed, wait.Deadline = proven.Changed, timing.GetEarlier(wakeAt, holdDeadline)
+		if mayStream && p.awaitsParts(proven) {
+			wait.Changed = proven.PartsChanged
+		}
 		wait.NeedsGrant = wait.NeedsGrant && (wait.Pending != nil || newest != nil && newest.Number == after)
 		return wait, nil
 	}

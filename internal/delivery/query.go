@@ -36,6 +36,7 @@ type SessionRequest struct {
 	skipsBacklog bool
 	// maxStale is api.QueryMaxStale, limited to timeouts.MaxFirstProofAge. It is 0 for an exact join.
 	maxStale time.Duration
+	parts    partsQuery
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
@@ -60,6 +61,9 @@ func parseLiveQuery(request *http.Request) (query SessionRequest, err error) {
 		}
 	}
 	query.FollowsStale = query.FollowsStale && query.Hops > 0
+	if !query.parts.isEnabled {
+		query.parts = partsQuery{}
+	}
 	return query, nil
 }
 
@@ -79,6 +83,14 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		q.skipsBacklog = value == "1"
 	case api.QueryMaxStale:
 		q.maxStale, err = parseMaxStale(value)
+	case api.QueryParts:
+		if q.parts.isEnabled = value == "1"; value != "0" && value != "1" {
+			return api.NewInvalidRequest("%s is %.32q, expected 0 or 1", name, value)
+		}
+	case api.QueryOffset:
+		var offset uint64
+		offset, err = parseCount(name, value, 31)
+		q.parts.offset, q.parts.mayEndEarly = int(offset), true
 	case api.QueryRegion:
 		if q.Region = value; len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
@@ -126,6 +138,12 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	if q.maxStale > 0 {
 		appendParameter(api.QueryMaxStale, "")
 		buffer = strconv.AppendFloat(buffer, q.maxStale.Seconds(), 'f', -1, 64)
+	}
+	if q.parts.isEnabled {
+		appendParameter(api.QueryParts, "1")
+	}
+	if q.parts.mayEndEarly {
+		appendParameter(api.QueryOffset, strconv.Itoa(q.parts.offset))
 	}
 	if q.Region != "" {
 		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))

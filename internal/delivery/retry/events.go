@@ -70,6 +70,7 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 // It repeats the 102 within the silence timeout.
 func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 	if delayed := p.findAttempt(id); delayed != nil {
+		p.expectsParts = false
 		p.RecordHandshake(now, id, true)
 		p.ClearUnansweredTime()
 		p.candidates.index = 0
@@ -113,7 +114,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
-		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.silenceTimeout
+		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.getServerTimeout()
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
 		p.ClearUnansweredTime()
 		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
@@ -212,6 +213,9 @@ func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node
 	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		if sent.node == p.unansweredNode {
 			return now + max(p.silenceTimeout-p.unansweredTime, p.getPathAllowance())
+		}
+		if sent.state == stateServed && sent.redirectCount == 0 {
+			return now + p.getServerTimeout()
 		}
 		return now + p.silenceTimeout
 	}

@@ -107,6 +107,7 @@ type Policy[Node comparable] struct {
 	firstRefusedAt  time.Duration // Since the last complete response, or Never.
 	hasLostBody     bool          // Since the last complete response.
 	forbidsRedirect bool
+	expectsParts    bool
 	hasFailedDial   bool // Since the last TCP handshake.
 }
 
@@ -173,6 +174,18 @@ func (p *Policy[Node]) IsInFlight(id AttemptID) bool { return p.findAttempt(id) 
 
 // SetStandbys sets the nodes that a resume tries before the candidates. The Policy keeps the slice.
 func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = standbys }
+
+// SetExpectsParts precedes RecordHeaders. With true, the server is silent for at most timeouts.PartHoldTime during that
+// response, and before the headers of the poll that follows it.
+func (p *Policy[Node]) SetExpectsParts(expectsParts bool) { p.expectsParts = expectsParts }
+
+// getServerTimeout returns the silence timeout of the viewer's server.
+func (p *Policy[Node]) getServerTimeout() time.Duration {
+	if p.expectsParts {
+		return min(timeouts.PartHoldTime+p.getPathAllowance(), p.silenceTimeout)
+	}
+	return p.silenceTimeout
+}
 
 // RecordUnansweredTime precedes CancelAttempts. The time for which the last node that answered has been silent counts
 // towards the timeout of its next attempt, so an application that cancels each attempt early still leaves a paused

@@ -1,0 +1,244 @@
+package delivery
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+)
+
+// Only the direct successor of a viewer's last segment is streamed, and only while the viewer keeps up. Joins, backlogs,
+// markers and slow links get whole segments, so a streamed response needs none of the rules of package selection.
+
+// partsQuery is api.QueryParts and api.QueryOffset.
+type partsQuery struct {
+	isEnabled bool
+	// mayEndEarly is true if the request has an offset.
+	mayEndEarly bool
+	offset      int
+}
+
+// streamedBody is the state of a response that is written as the parts of its segment arrive.
+type streamedBody struct {
+	// bytePosition is what the viewer has or was sent. Its number is 0 in any other response.
+	bytePosition
+	hasBegun bool
+	// writtenAt is the latest write, or the arrival of the request.
+	writtenAt time.Time
+	// isRefused is true if the slot has no credit for the repeat of a part.
+	isRefused bool
+}
+
+// mayStream reports whether the viewer's next segment may be a streamed response, once it has bytes.
+func (p *poll) mayStream(proven provenSnapshot, switchAt time.Time) bool {
+	newest := proven.GetNewest()
+	switch {
+	case !p.parts.isEnabled, p.isFirst, p.streamed.isRefused, p.minAfter > p.after, newest == nil:
+		return false
+	case !switchAt.IsZero() && (!p.parts.mayEndEarly || time.Until(switchAt) <= timeouts.PathAllowance):
+		return false
+	case p.parts.offset == 0 && p.service.options.IsSaturated(): // A whole segment costs less CPU time.
+		return false
+	}
+	return p.estimate.Size == 0 || p.estimate.PredictTransferTime(len(newest.Body)) < newest.Duration
+}
+
+// chooseParts reports whether the response is a streamed one, and then claims its segment. It requires mayStream.
+func (p *poll) chooseParts(proven provenSnapshot) bool {
+	start, availableBytes := bytePosition{p.after + 1, p.parts.offset}, 0
+	if whole := findSegment(proven.Snapshot, start.number); whole != nil {
+		// Without an offset, or near its deadline, the segment is an ordinary body.
+		if availableBytes = len(whole.Body) - start.offset; start.offset == 0 || availableBytes < 0 || availableBytes > p.getMaxLiveBytes() ||
+			time.Since(whole.SavedAt)+p.estimate.PredictTransferTime(availableBytes) > timeouts.OwedAge-timeouts.PathAllowance {
+			return false
+		}
+	} else if proven.Ended || proven.Open.GetNumber() != start.number || proven.Open.Size <= start.offset {
+		return false
+	} else if part, _ := proven.Open.FindBytes(start.offset); len(part) > p.getMaxLiveBytes() {
+		return false
+	}
+	p.slot.applyUpdate(func(served *slot) {
+		isContinuation := served.streamedUntil.number == start.number && served.streamedUntil.offset <= start.offset
+		if p.streamed.isRefused = !served.isValid() || !isContinuation && !served.history.ClaimSegment(time.Now(), start.number); !p.streamed.isRefused {
+			served.streamedUntil, served.replayedUntil = bytePosition{}, time.Time{}
+			p.streamed = streamedBody{bytePosition: start, writtenAt: p.receivedAt}
+		}
+	})
+	p.body = proven.GetNewest() // RecordTransfer needs a typical segment.
+	return !p.streamed.isRefused
+}
+
+// awaitsParts reports whether the next change of the open segment may give the viewer bytes. It requires mayStream.
+func (p *poll) awaitsParts(proven provenSnapshot) bool {
+	return !p.streamed.isRefused && proven.GetNewest().Number <= p.after && proven.Open.GetNumber() <= p.after+1
+}
+
+// getHeaderDeadline returns when a viewer without a body to receive gets its headers. One that expects parts then suspects its server.
+func (p *poll) getHeaderDeadline(snapshot *replica.Snapshot) time.Time {
+	if newest := snapshot.GetNewest(); p.parts.mayEndEarly && !p.isFirst && (snapshot.Open != nil || newest != nil && newest.PartCount > 0) {
+		return p.receivedAt.Add(timeouts.PartHoldTime)
+	}
+	return p.getHoldDeadline()
+}
+
+func findSegment(snapshot *replica.Snapshot, number uint64) *segment.Segment {
+	for _, retained := range snapshot.Segments {
+		if retained.Number == number {
+			return retained
+		}
+	}
+	return nil
+}
+
+// streamParts writes the bytes that the replica has. It returns a wait with Changed unless the response has ended.
+func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait) {
+	for body, source := &p.streamed, p.slot.audience.replica; ; {
+		currentAt, snapshot := source.GetCurrentAt(), source.GetSnapshot()
+		whole, open := findSegment(snapshot, body.number), snapshot.Open
+		endAt := p.computeStreamingEnd(currentAt)
+		var info segment.Info
+		var pending []byte
+		switch {
+		case ctx.Err() != nil:
+			panic(http.ErrAbortHandler)
+		case body.hasBegun && !p.mayContinue():
+			return p.endEarly(writer)
+		case whole != nil && body.offset <= len(whole.Body):
+			info, pending = whole.Info, whole.Body[body.offset:]
+		case open.GetNumber() != body.number, snapshot.Ended, body.hasBegun && !time.Now().Before(endAt):
+			return p.endEarly(writer)
+		case body.offset < open.Size:
+			info = open.Info
+			pending, _ = open.FindBytes(body.offset)
+		case !body.hasBegun, p.parts.mayEndEarly && time.Since(body.writtenAt) >= timeouts.PartHoldTime:
+			return p.endEarly(writer)
+		default:
+			return p.planPartWait(snapshot, endAt)
+		}
+		if len(pending) > p.getMaxLiveBytes() {
+			return p.endEarly(writer)
+		}
+		if !p.waitForCapacity(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime)) {
+			p.grantedBytes = 0
+			continue
+		}
+		if err := p.writePart(ctx, writer, info, whole, pending); err != nil && ctx.Err() == nil {
+			// The error is sticky, so the response gets no last chunk. The watch resets the connection.
+			p.service.metrics.failedDeliveries.Inc()
+			httpserver.WatchBody(ctx, body.offset-p.parts.offset, time.Now(), streamedObserver{p})
+			return wait
+		} else if err == nil && whole != nil {
+			writer.Header()[http.TrailerPrefix+api.HeaderDigest] = []string{api.FormatDigest(whole.Digest)}
+			p.service.metrics.deliveries.Inc()
+			p.service.metrics.streamedResponses.WithLabelValues("whole").Inc()
+			return wait
+		}
+	}
+}
+
+// computeStreamingEnd returns when the response ends unless its segment is whole.
+func (p *poll) computeStreamingEnd(currentAt time.Time) time.Time {
+	endAt := currentAt.Add(p.getReleaseAge(time.Since(currentAt)))
+	if !p.parts.mayEndEarly {
+		return endAt
+	}
+	if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
+		endAt = timing.GetEarlier(endAt, notice.SwitchAt.Add(-timeouts.PathAllowance))
+	}
+	return timing.GetEarlier(endAt, p.receivedAt.Add(timeouts.MaxStreamingTime))
+}
+
+// mayContinue repeats the checks that admitted the request, because a streamed response can last for a long segment.
+func (p *poll) mayContinue() (isValid bool) {
+	p.slot.applyUpdate(func(served *slot) { isValid = served.isValid() })
+	return isValid && p.service.options.MayContinueResponse(p.Stream, p.signature)
+}
+
+func (p *poll) planPartWait(snapshot *replica.Snapshot, endAt time.Time) egress.Wait {
+	// After a wait of PartHoldTime for its grant, a part starts whatever the load.
+	wakeAt := p.streamed.writtenAt.Add(timeouts.PartHoldTime)
+	if time.Until(wakeAt) <= 0 {
+		wakeAt = time.Now().Add(timeouts.PartHoldTime)
+	}
+	wait := egress.Wait{Changed: snapshot.PartsChanged, Deadline: timing.GetEarlier(wakeAt, endAt), NeedsGrant: true}
+	p.slot.applyUpdate(func(served *slot) {
+		wait.GrantFrom, wait.MaxGrantBytes = served.allowance.GetReadyTime(), served.getMaxLiveBytes()
+	})
+	return wait
+}
+
+// writePart sends pending, which continues the body. whole is nil unless pending completes the segment.
+func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info segment.Info, whole *segment.Segment, pending []byte) error {
+	body := &p.streamed
+	transfer := egress.Transfer{
+		Class: egress.ClassLive, Deadline: body.writtenAt.Add(timeouts.PartHoldTime), GrantedBytes: p.grantedBytes,
+		IsPart: true, WriteDeadline: time.Now().Add(timeouts.BodyDeadline),
+	}
+	if !body.hasBegun && (p.isResume() || p.skipsHold) {
+		transfer.FlushAt = p.receivedAt
+	}
+	if !body.hasBegun || whole != nil {
+		chunkDeadline := transfer.Deadline
+		transfer.PrepareHeaders = func(time.Time) time.Time {
+			if !body.hasBegun {
+				p.setStreamedHeaders(writer.Header(), info, whole != nil)
+				httpserver.MarkBodyStart(ctx)
+			}
+			if whole != nil {
+				// A reset for this server's own delay would only add a handshake to its load.
+				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))
+				p.body = whole
+				httpserver.WatchBody(ctx, len(whole.Body)-p.parts.offset, deadline, streamedObserver{p})
+			}
+			return chunkDeadline
+		}
+	}
+	err := p.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, pending)
+	body.hasBegun, body.offset, body.writtenAt, p.grantedBytes = true, body.offset+len(pending), time.Now(), 0
+	return err
+}
+
+func (p *poll) setStreamedHeaders(header http.Header, info segment.Info, isWhole bool) {
+	if api.SetSegmentHeaders(header, info); !isWhole {
+		delete(header, api.HeaderDigest)
+		header["Trailer"] = []string{api.HeaderDigest}
+	}
+	header[api.HeaderServer], header[api.HeaderOffset] = p.service.serverValue, []string{strconv.Itoa(p.parts.offset)}
+	if info.Discontinuity {
+		header[api.HeaderDiscontinuity] = []string{"1"}
+	}
+	p.commitResponse(header, info.Number)
+}
+
+// endEarly ends a response whose segment is not whole. A viewer that could take it for whole loses its connection.
+func (p *poll) endEarly(writer http.ResponseWriter) (wait egress.Wait) {
+	p.slot.applyUpdate(func(served *slot) { served.streamedUntil = p.streamed.bytePosition })
+	switch {
+	case !p.streamed.hasBegun: // The replica has changed since chooseParts.
+		p.writeNoContent(writer)
+	case p.parts.mayEndEarly:
+		p.service.metrics.streamedResponses.WithLabelValues("early").Inc()
+	default:
+		p.service.metrics.streamedResponses.WithLabelValues("aborted").Inc()
+		panic(http.ErrAbortHandler)
+	}
+	return wait
+}
+
+// streamedObserver keeps only a measurement that shows a link below the stream's rate. Any other is mostly the round trip of each part.
+type streamedObserver struct{ *poll }
+
+// RecordTransfer implements httpserver.BodyObserver.
+func (o streamedObserver) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
+	if isIncomplete || transferTime > o.body.Duration+timeouts.PathAllowance {
+		o.poll.RecordTransfer(receivedBytes, transferTime, isIncomplete)
+	}
+}
