@@ -49,7 +49,7 @@ type PublisherOptions struct {
 	// Transport must allow concurrent calls. Default: a clone of http.DefaultTransport that tries each address
 	// of a host name. On Linux it uses BBR towards a distant node, if the kernel allows it.
 	Transport http.RoundTripper
-	// OnRetry, if set, is called by PublishSegment with each failure that it handles itself.
+	// OnRetry, if set, is called during PublishSegment and PublishParts with each failure that they handle themselves. Calls do not overlap.
 	OnRetry func(cause error)
 }
 
@@ -79,7 +79,9 @@ type Publisher struct {
 	hedgeDelay         time.Duration
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
-	isClosed      bool
+	// hasUnclosedSegment is true if the latest segment of PublishParts has no last part that can be saved.
+	hasUnclosedSegment bool
+	isClosed           bool
 	// isOpened is true once OpenBroadcast has been called.
 	isOpened bool
 	// maxBitrateBps is the cluster's maximum, or 0 if it is unknown.
@@ -142,13 +144,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	if segment.CompletedAt.IsZero() {
 		segment.CompletedAt = time.Now()
 	}
-	timeout := p.options.MaxBacklog - time.Since(segment.CompletedAt)
-	if timeout > 0 {
-		// In a full queue each segment has only its own duration left. On a slower path every upload
-		// would be canceled with its connection, and the publisher would never catch up.
-		timeout = max(timeout, min(uploadIdleTimeout, p.options.MaxBacklog))
-	}
-	deadline := time.Now().Add(timeout)
+	deadline := p.computeUploadDeadline(segment.CompletedAt)
 	p.options.BitrateBps = max(p.options.BitrateBps, segment.BitrateBps)
 	if p.isInterrupted || p.indexedBroadcastID != p.GetBroadcastID() {
 		if err := p.startBroadcast(ctx, deadline); err != nil {
@@ -163,7 +159,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 
 	hasUnknownOutcome := false
 	for rejectionCount := 1; ; rejectionCount++ {
-		request := p.newUploadRequest(segment, deadline)
+		request := p.newUploadRequest(segment, p.nextIndex, deadline)
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
@@ -193,6 +189,17 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		}
 		return 0, fmt.Errorf("publish index %d of stream %s: %w", p.nextIndex, p.options.Stream, err)
 	}
+}
+
+// computeUploadDeadline returns the deadline of an upload that starts now.
+func (p *Publisher) computeUploadDeadline(completedAt time.Time) time.Time {
+	timeout := p.options.MaxBacklog - time.Since(completedAt)
+	if timeout > 0 {
+		// In a full queue each segment has only its own duration left. On a slower path every upload
+		// would be canceled with its connection, and the publisher would never catch up.
+		timeout = max(timeout, min(uploadIdleTimeout, p.options.MaxBacklog))
+	}
+	return time.Now().Add(timeout)
 }
 
 // Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s.
@@ -308,8 +315,8 @@ func (p *Publisher) newRequest(method, broadcastPath string, hedgeDelay time.Dur
 	}
 }
 
-func (p *Publisher) newUploadRequest(segment Segment, deadline time.Time) *hedgedRequest {
-	request := p.newRequest(http.MethodPut, p.indexedBroadcastID+"/segments/"+strconv.FormatUint(p.nextIndex, 10), p.hedgeDelay)
+func (p *Publisher) newUploadRequest(segment Segment, index uint64, deadline time.Time) *hedgedRequest {
+	request := p.newRequest(http.MethodPut, p.indexedBroadcastID+"/segments/"+strconv.FormatUint(index, 10), p.hedgeDelay)
 	request.body, request.deadline = segment.Body, deadline
 	if segment.Duration != 0 {
 		request.header.Set(api.HeaderDuration, strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64))

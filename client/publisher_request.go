@@ -46,6 +46,9 @@ type hedgedRequest struct {
 	hedgeDelay time.Duration
 	// deadline, unless zero, is the time after which no attempt starts. One that progresses continues.
 	deadline time.Time
+	// promoted, unless nil, is closed once the acknowledgement no longer waits for an earlier part. Until then the
+	// request has one attempt, whose failure is final.
+	promoted <-chan struct{}
 
 	startedAt time.Time
 	nodes     []uploadNodeState
@@ -85,7 +88,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 			if time.Since(advancedAt) >= uploadIdleTimeout {
 				return acknowledgement{}, errors.Join(ErrSegmentDropped, r.lastErr)
 			}
-		} else if len(r.inFlight) < 2 {
+		} else if len(r.inFlight) < 2 && (r.promoted == nil || r.first == nil) {
 			nodeIndex, startAt := r.planAttempt()
 			if delay = min(delay, time.Until(startAt)); delay <= 0 {
 				exchanges.Go(r.addAttempt(ctx, nodeIndex, finished))
@@ -98,6 +101,8 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
+		case <-r.promoted:
+			r.promoted, r.startedAt = nil, time.Now()
 		case attempt := <-finished:
 			if attempt.err == nil || !isTransient(attempt.err) || isInterruption(attempt.err) {
 				r.final = attempt
@@ -105,7 +110,9 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 				return attempt.result, attempt.err
 			}
 			if ctx.Err() == nil && slices.Contains(r.inFlight, attempt) {
-				r.removeAttempt(attempt)
+				if r.removeAttempt(attempt); r.promoted != nil {
+					return acknowledgement{}, attempt.err
+				}
 				r.recordFailure(attempt.nodeIndex, attempt.err)
 			}
 		}
@@ -149,7 +156,7 @@ func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 	nodeIndex = max(nodeIndex, 0)
 	startAt = timing.GetLater(r.backoffEnd, r.nodes[nodeIndex].retryAt)
 	if len(r.inFlight) > 0 {
-		startAt = timing.GetLater(startAt, r.inFlight[0].getActivityTime().Add(r.hedgeDelay))
+		startAt = timing.GetLater(startAt, timing.GetLater(r.inFlight[0].getActivityTime(), r.startedAt).Add(r.hedgeDelay))
 	}
 	return nodeIndex, startAt
 }
