@@ -15,7 +15,7 @@ A copied entry is marked, because a tail report must not take it for evidence th
 Readers find the copy by the hints of a restore. Those need etcd, but without etcd and both holders no server has a lease either.
 
 **Simulated.** After the loss of the owner, the backup or a disk in a fence, a restart of the survivor, or the loss of the first copy, two servers have the window within 60 s; before, one had.
-With the transport, all 40 segments were read after the loss of one holder and then the other during an outage.
+With the transport, all 40 segments were read after the loss of one holder and then the other during an outage. On real processes the copy of about 20 small segments was complete after 16.7 s (one run).
 
 **Cost.** About 240 lines. The copy has 45 s instead of 60, and evicts no viewer, so a full link makes it late. The metrics still count the window as unrepaired. A read that no holder answers lists the hints in each further round.
 

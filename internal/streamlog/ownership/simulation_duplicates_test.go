@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,4 +155,24 @@ func TestRebootOfBothHoldersNeedsTheVotersAndARestartDoesNot(t *testing.T) {
 		}
 		sim.requireNoViolation(t)
 	}
+}
+
+func TestRebootedHoldersContinueOnceTheirLostVotersAreRemoved(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	holders, epoch := sim.listHolders(), sim.record.Epoch
+	for _, s := range sim.listOtherServers(holders...) {
+		s.killProcess(time.Hour)
+	}
+	holders[0].isNewMachine, holders[1].isNewMachine = true, true
+	sim.restartHolders(time.Second)
+	sim.runFor(time.Minute)
+	problem := holders[0].node.ExplainBlockedRecovery(streamName)
+	if sim.record.Epoch != epoch || problem == nil || !strings.Contains(problem.Detail, string(sim.record.Voters[0].ID)) || !strings.Contains(problem.Detail, "bitlark remove") {
+		t.Fatalf("problem = %v with record %+v, expected no new epoch, and the advice to remove the voters", problem, sim.record)
+	}
+	sim.roster = cluster.NewRoster([]cluster.Member{holders[0].member, holders[1].member})
+	if sim.runFor(10 * time.Second); sim.record.Epoch == epoch {
+		t.Error("the epoch is unchanged 10 s after the removal of the voters, expected a new one")
+	}
+	sim.requireNoViolation(t)
 }
