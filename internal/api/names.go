@@ -16,6 +16,7 @@ const (
 	RouteLeave         = "DELETE /v1/streams/{stream}/live"
 	RouteSegment       = "GET /v1/streams/{stream}/segments/{number}"
 	RouteHLSEntry      = "GET /hls/{stream}/index.m3u8"
+	RouteHLSLowLatency = "GET /hls/{stream}/low-latency.m3u8"
 	RouteHLSRewind     = "GET /hls/{stream}/rewind.m3u8"
 	RouteHLSSession    = "GET /hls/{stream}/s/{token}/{first}/{region}/{file}"
 	RouteHLSLeave      = "DELETE /hls/{stream}/s/{token}/{first}/{region}/{file}"

@@ -39,11 +39,16 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 // that the slot has received too often is a window fetch. After egress.ErrLinkBusy nothing has been
 // sent; after another error the caller must not write.
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
+	return s.writeNamedBody(ctx, writer, requested, func(served *slot) bool { return served.history.ClaimSegment(time.Now(), requested.Number) })
+}
+
+// writeNamedBody calls claim with the lock of the slot, which reports whether the slot has the credit for requested.
+func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment, claim func(*slot) bool) error {
 	transfer := egress.Transfer{Class: egress.ClassWindow}
 	var reservedBps int64
 	s.slot.applyUpdate(func(served *slot) {
 		isFirst := served.history.GetHighestNumber() == 0
-		if reservedBps = served.bitrateBps; served.isValid() && served.history.ClaimSegment(time.Now(), requested.Number) {
+		if reservedBps = served.bitrateBps; served.isValid() && claim(served) {
 			if transfer.Class = egress.ClassLive; isFirst {
 				transfer.Class = egress.ClassFirst
 			}

@@ -19,15 +19,15 @@ const MaxReloadLead = 2
 // during its wait. The request must then not take the slot back.
 type ReloadHandler func(writer http.ResponseWriter, isOutdated bool)
 
-// blockedReload is a playlist request that waits for the segment with mediaSequence.
+// blockedReload is a playlist request that waits for awaited.
 type blockedReload struct {
-	scheduler     *egress.Scheduler
-	slot          *slot
-	mediaSequence uint64
-	deadline      time.Time
-	respond       ReloadHandler
-	waiter        egress.Waiter
-	// needsGrant is true for only one of the slot's requests for mediaSequence.
+	scheduler *egress.Scheduler
+	slot      *slot
+	awaited   PlaylistPosition
+	deadline  time.Time
+	respond   ReloadHandler
+	waiter    egress.Waiter
+	// needsGrant is true for only one of the slot's requests for a whole segment.
 	needsGrant bool
 }
 
@@ -45,10 +45,10 @@ func (s *Session) GetProofTime() time.Time { return s.slot.audience.replica.GetC
 // GetAdmissionTime returns since when the viewer has had its present slot on this server.
 func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
 
-// BlockReload calls respond once the viewer's slot has mediaSequence or cannot get it, or its proof is overdue, and at the latest at deadline
+// BlockReload calls respond once the viewer's slot has awaited or cannot get it, or its proof is overdue, and at the latest at deadline
 // or after timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
-// of the viewer's next segment, so a stream's playlists leave at the link's pace.
-func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, mediaSequence uint64, deadline time.Time, respond ReloadHandler) {
+// of the viewer's next whole segment, so a stream's playlists leave at the link's pace.
+func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, awaited PlaylistPosition, deadline time.Time, respond ReloadHandler) {
 	blocked := s.slots.getSlot(claims.ViewerID)
 	if blocked == nil || blocked.audience.stream != claims.Stream {
 		respond(writer, false)
@@ -56,7 +56,7 @@ func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, c
 	}
 	s.ExtendSlot(claims, timeouts.SlotLease)
 	deadline = timing.GetEarlier(deadline, time.Now().Add(timeouts.HoldTime))
-	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, mediaSequence: mediaSequence, deadline: deadline, respond: respond}
+	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, awaited: awaited, deadline: deadline, respond: respond}
 	reload.ContinueRequest(ctx, writer)
 }
 
@@ -65,14 +65,17 @@ func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.Respons
 	grantedBytes, source := r.scheduler.FinishWait(&r.waiter), r.slot.audience.replica
 	snapshot := source.GetSnapshot()
 	wait := egress.Wait{Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge))}
+	if r.awaited.PartCount > 0 {
+		wait.Changed = snapshot.PartsChanged
+	}
 	newest := snapshot.GetNewest()
 	isOutdated := ctx.Err() != nil
 	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 ||
-		r.mediaSequence <= newest.GetMediaSequence() || r.mediaSequence > newest.GetMediaSequence()+MaxReloadLead
+		r.awaited.IsListed(snapshot) || r.awaited.MediaSequence > newest.GetMediaSequence()+MaxReloadLead
 	r.slot.applyUpdate(func(blocked *slot) {
 		isOutdated = isOutdated || blocked.isRemoved
 		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)
-		if !isDone && blocked.awaitedNumber <= newest.Number && r.mediaSequence == newest.GetMediaSequence()+1 {
+		if !isDone && blocked.awaitedNumber <= newest.Number && r.awaited == (PlaylistPosition{MediaSequence: newest.GetMediaSequence() + 1}) {
 			blocked.awaitedNumber, r.needsGrant = newest.Number+1, true
 		}
 		wait.NeedsGrant, wait.GrantFrom, wait.MaxGrantBytes = r.needsGrant, blocked.allowance.GetReadyTime(), blocked.getMaxLiveBytes()

@@ -14,7 +14,7 @@ func TestPlayerKeepsItsSlotWhileItIsMadeToWait(t *testing.T) {
 	for name, wait := range map[string]func(*testing.T, *Service, token.Claims){
 		"blocked reload": func(t *testing.T, server *Service, claims token.Claims) {
 			time.Sleep(timeouts.SlotLease - 100*time.Millisecond)
-			server.BlockReload(t.Context(), httptest.NewRecorder(), claims, server.slots.getSlot(claims.ViewerID).audience.replica.GetSnapshot().GetNewest().Number+MaxReloadLead, time.Now().Add(time.Minute), func(http.ResponseWriter, bool) {})
+			server.BlockReload(t.Context(), httptest.NewRecorder(), claims, PlaylistPosition{MediaSequence: server.slots.getSlot(claims.ViewerID).audience.replica.GetSnapshot().GetNewest().Number + MaxReloadLead}, time.Now().Add(time.Minute), func(http.ResponseWriter, bool) {})
 		},
 		"long target duration": func(_ *testing.T, server *Service, claims token.Claims) {
 			server.ExtendSlot(claims, 3*timeouts.SlotLease)

@@ -28,7 +28,7 @@ func (f *fixture) joinPlayer(t *testing.T, stream string) (session *Session, new
 
 func measureReload(t *testing.T, session *Session, number uint64) (elapsed time.Duration) {
 	startedAt := time.Now()
-	session.service.BlockReload(t.Context(), httptest.NewRecorder(), token.Claims{ViewerID: session.slot.viewerID, Stream: session.Stream}, number, startedAt.Add(time.Minute),
+	session.service.BlockReload(t.Context(), httptest.NewRecorder(), token.Claims{ViewerID: session.slot.viewerID, Stream: session.Stream}, PlaylistPosition{MediaSequence: number}, startedAt.Add(time.Minute),
 		func(http.ResponseWriter, bool) { elapsed = time.Since(startedAt) })
 	return elapsed
 }
@@ -56,7 +56,7 @@ func TestLeaveOutdatesABlockedReload(t *testing.T) {
 		time.AfterFunc(timeouts.HoldTime*3/2, func() { session.service.ReleaseSlot(claims) })
 		var actual []bool
 		for range 2 {
-			session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, number+1, time.Now().Add(time.Minute), func(_ http.ResponseWriter, isOutdated bool) { actual = append(actual, isOutdated) })
+			session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, PlaylistPosition{MediaSequence: number + 1}, time.Now().Add(time.Minute), func(_ http.ResponseWriter, isOutdated bool) { actual = append(actual, isOutdated) })
 		}
 		if expected := []bool{false, true}; !slices.Equal(actual, expected) {
 			t.Errorf("isOutdated = %v, expected %v", actual, expected)

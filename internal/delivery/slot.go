@@ -53,6 +53,8 @@ type slot struct {
 	firstServer cluster.NodeID
 	// slowStream is the target of the latest switch that was refused for a slow link.
 	slowStream string
+	// namedParts is nil until an HLS player asks for a part.
+	namedParts *partUsage
 	viewerProgress
 }
 

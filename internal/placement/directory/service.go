@@ -134,6 +134,7 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 	})
 	mux.HandleFunc(api.RouteLive, access.ClassViewer, s.handleLookup)
 	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, s.handleHLSLookup)
+	mux.HandleFunc(api.RouteHLSLowLatency, access.ClassViewer, s.handleHLSLookup)
 	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleHLSLookup)
 	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleLookup)
 	mux.HandleFunc(api.RouteLeave, access.ClassSlotOwner, s.forwarder.handlePlayback)

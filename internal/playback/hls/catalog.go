@@ -61,7 +61,8 @@ type streamIndex struct {
 	// has covered those up to completeThrough.
 	expiredBelow, completeThrough uint64
 
-	sessions map[uint64]progress // By viewer ID.
+	sessions  map[uint64]progress // By viewer ID.
+	playlists map[playlistKey][]byte
 
 	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
 	// playlist has listed newest.
@@ -80,7 +81,7 @@ func newCatalog(window Window, logger *slog.Logger) *catalog {
 func (c *catalog) useIndex(stream string) *streamIndex {
 	index := c.indexes[stream]
 	if index == nil {
-		index = &streamIndex{segments: make(map[uint64]segment.Info), sessions: make(map[uint64]progress)}
+		index = &streamIndex{segments: make(map[uint64]segment.Info), sessions: make(map[uint64]progress), playlists: make(map[playlistKey][]byte)}
 		c.indexes[stream] = index
 	}
 	index.usedAt = time.Now()

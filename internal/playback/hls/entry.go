@@ -46,9 +46,12 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	viewer.NeedsLiveBroadcast = !isRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
-		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, isRewind, holdUntil)
+		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, request.Pattern, holdUntil)
 		if err != nil {
 			return err
+		}
+		if request.Pattern == api.RouteHLSLowLatency {
+			path.partTarget = listParts(snapshot, infos, time.Hour, 0).target
 		}
 		if !isRewind {
 			path.firstNumber = infos[0].Number
@@ -68,18 +71,23 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 }
 
 // waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
-// initialSegmentCount of them, as long as its segments arrive on time and until holdUntil.
-func (s *Service) waitForStart(ctx context.Context, session Session, stream string, acceptsEnded bool, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
-	session.PrefetchPredecessors()
+// initialSegmentCount of them, as long as its segments arrive on time and until holdUntil. A player of parts needs only one.
+func (s *Service) waitForStart(ctx context.Context, session Session, stream, route string, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
+	if route != api.RouteHLSLowLatency {
+		session.PrefetchPredecessors()
+	}
 	restartDeadline := time.Now().Add(timeouts.RestartWait)
 	for {
 		snapshot, err := session.WaitUntilCurrent(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
+		if newest := snapshot.GetNewest(); route == api.RouteHLSLowLatency && newest != nil && newest.PartCount > 0 && !snapshot.Ended {
+			return snapshot, []segment.Info{newest.Info}, nil
+		}
 		var infos []segment.Info
 		waitUntil := restartDeadline
-		if len(snapshot.Segments) > 0 && (acceptsEnded || !snapshot.Ended) {
+		if len(snapshot.Segments) > 0 && (route == api.RouteHLSRewind || !snapshot.Ended) {
 			infos = s.catalog.listInitialSegments(ctx, stream, fetchInitialSegments(ctx, session.FetchSegment, snapshot))
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })

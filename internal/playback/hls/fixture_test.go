@@ -39,6 +39,7 @@ type fixture struct {
 
 	mu         sync.Mutex // Guards the fields below.
 	saved      []*segment.Segment
+	open       *replica.OpenSegment
 	changed    chan struct{}
 	hasEnded   bool
 	isFinal    bool
@@ -144,7 +145,7 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	newest := *f.saved[len(f.saved)-1]
 	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
-		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed,
+		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed, Open: f.open,
 		EndProvenAt: time.Now().Add(-f.proofAge),
 	}, nil
 }
@@ -199,9 +200,9 @@ func (f *fixture) changeState(change func()) {
 }
 
 // blockReload waits like delivery.Service.BlockReload.
-func (f *fixture) blockReload(ctx context.Context, writer http.ResponseWriter, _ token.Claims, mediaSequence uint64, deadline time.Time, respond delivery.ReloadHandler) {
+func (f *fixture) blockReload(ctx context.Context, writer http.ResponseWriter, _ token.Claims, awaited delivery.PlaylistPosition, deadline time.Time, respond delivery.ReloadHandler) {
 	snapshot, _ := f.WaitUntilCurrent(ctx)
-	if newest := snapshot.GetNewest().GetMediaSequence(); !snapshot.IsFinal && newest < mediaSequence && mediaSequence <= newest+delivery.MaxReloadLead {
+	if newest := snapshot.GetNewest().GetMediaSequence(); !snapshot.IsFinal && !awaited.IsListed(snapshot) && awaited.MediaSequence <= newest+delivery.MaxReloadLead {
 		_ = timing.WaitForChange(ctx, snapshot.Changed, min(time.Until(deadline), timeouts.HoldTime))
 	}
 	respond(writer, ctx.Err() != nil)

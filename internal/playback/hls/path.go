@@ -37,6 +37,8 @@ type sessionPath struct {
 	targetDuration time.Duration
 	// startNumber is the oldest segment of a rewind session at its entry, from the query, or 0 if that is unknown.
 	startNumber uint64
+	// partTarget is the least PART-TARGET, from the query, or 0 if the session has no parts.
+	partTarget time.Duration
 	// isChromium is true for Chromium's own player, by the request's headers.
 	isChromium bool
 }
@@ -73,6 +75,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	}
 	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
 	path.startNumber, path.isChromium = parseStartNumber(request.URL), isChromiumPlayer(request)
+	path.partTarget = parsePartTarget(request.URL)
 	return path, claims, nil
 }
 
@@ -89,9 +92,11 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 	query.Del(api.QueryHops)
 	query.Del(api.QueryStale)
 	query.Del(api.QueryToken)
-	query.Del(api.QueryAwaitedSegment) // The request may have waited here already.
-	query.Del(api.QueryPolledSegment)
-	query.Del(queryAwaitedPart)
+	if !query.Has(queryPartTarget) { // The request may have waited here already. A player of parts sends every reload through its first server.
+		query.Del(api.QueryAwaitedSegment)
+		query.Del(api.QueryPolledSegment)
+		query.Del(queryAwaitedPart)
+	}
 	if !redirect.Moved || resource == resourceEntry {
 		// A player keeps the session URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))

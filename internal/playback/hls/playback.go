@@ -47,6 +47,8 @@ type Session interface {
 	PrefetchPredecessors()
 	FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error)
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
+	FetchPart(ctx context.Context, number uint64, index int) (*segment.Part, error)
+	WritePart(ctx context.Context, writer http.ResponseWriter, requested *segment.Part) error
 	Close()
 }
 
@@ -73,7 +75,7 @@ type Options struct {
 type Service struct {
 	options          Options
 	openSession      func(*http.Request, delivery.SessionRequest) (Session, error)
-	blockReload      func(context.Context, http.ResponseWriter, token.Claims, uint64, time.Time, delivery.ReloadHandler)
+	blockReload      func(context.Context, http.ResponseWriter, token.Claims, delivery.PlaylistPosition, time.Time, delivery.ReloadHandler)
 	extendSlot       func(token.Claims, time.Duration)
 	describeAudience AudienceFunc
 	catalog          *catalog
@@ -102,6 +104,7 @@ func New(options Options) *Service {
 // RegisterRoutes adds the entry, session, leave and steering routes to mux.
 func (s *Service) RegisterRoutes(mux *access.Mux) {
 	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, s.handleEntry)
+	mux.HandleFunc(api.RouteHLSLowLatency, access.ClassViewer, s.handleEntry)
 	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleEntry)
 	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleSessionFile)
 	mux.HandleFunc(api.RouteHLSLeave, access.ClassSlotOwner, s.handleLeave)
@@ -168,7 +171,7 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 	}
 	writer.Header().Set("Location", buildRedirectURL(redirect, resource, buildPath(redirect.Token), request.URL.Query()))
 	writer.Header().Set(api.HeaderRedirectReason, redirect.Reason)
-	if redirect.Moved && resource == resourcePlaylist {
+	if redirect.Moved && resource == resourcePlaylist && parsePartTarget(request.URL) == 0 { // Each reload of parts has another URL.
 		// Only a cacheable 301 makes hls.js, Chromium and GStreamer stay at the target. Each
 		// target URL has a new token, so cached redirects cannot form a loop.
 		writer.Header().Set("Cache-Control", "private, max-age=86400")

@@ -211,8 +211,8 @@ func TestBlockingReloadsEndAtAMoveAndBeforeAnAnnouncedSwitch(t *testing.T) {
 	checkReload := func(target string, expectedNumber uint64, expectsOffer bool) {
 		t.Helper()
 		var actual uint64
-		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, number uint64, _ time.Time, respond delivery.ReloadHandler) {
-			actual = number
+		f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, position delivery.PlaylistPosition, _ time.Time, respond delivery.ReloadHandler) {
+			actual = position.MediaSequence
 			respond(writer, false)
 		}
 		control := f.expectListed(t, target, 1, 3).ServerControl
@@ -232,7 +232,7 @@ func TestBlockingReloadsEndAtAMoveAndBeforeAnAnnouncedSwitch(t *testing.T) {
 func TestOutdatedReloadOpensNoSession(t *testing.T) {
 	f := newFixture(t)
 	f.openErrors = []error{errors.New("a session was opened")}
-	f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ uint64, _ time.Time, respond delivery.ReloadHandler) {
+	f.service.blockReload = func(_ context.Context, writer http.ResponseWriter, _ token.Claims, _ delivery.PlaylistPosition, _ time.Time, respond delivery.ReloadHandler) {
 		respond(writer, true)
 	}
 	target := f.members[0].PublicURL + f.buildPath(1, playlistFile)

@@ -26,7 +26,7 @@ func isMP4(info segment.Info) bool {
 // formatMultivariantPlaylist has a variant of one of listedPathways for each of backupURLs.
 func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes string, backupURLs []string) []byte {
 	const variantFormat = "#EXT-X-STREAM-INF:%s,PATHWAY-ID=%q,STABLE-VARIANT-ID=%q\n%s\n"
-	query := path.formatStartQuery()
+	query := path.formatQuery()
 	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n", serverURL+path.buildPath(steeringFile)+query, initialPathway)
 	playlist = fmt.Appendf(playlist, variantFormat, attributes, initialPathway, variantID, serverURL+path.buildPath(playlistFile)+query)
 	for index, backupURL := range backupURLs {
@@ -35,41 +35,53 @@ func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes s
 	return playlist
 }
 
-// formatMediaPlaylist lists infos, which are at least one segment with consecutive media sequence numbers. It
-// depends on nothing else, so a player can change servers at any reload. The playlist package of
+// formatMediaPlaylist lists at least one segment, with consecutive media sequence numbers. It depends on nothing
+// but its arguments, so a player can change servers at any reload. The playlist package of
 // gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
-func formatMediaPlaylist(infos []segment.Info, targetDuration time.Duration, canBlockReload, hasEnded bool) []byte {
-	first := infos[0]
+func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
+	first, parts := listed.infos[0], listed.parts
 	discontinuitySequence := first.DiscontinuityCount
 	if hasDiscontinuityTag(first) {
 		discontinuitySequence--
 	}
-	version, suffix := 3, ".ts\n"
+	version, suffix := 3, ".ts"
 	if isMP4(first) {
-		version, suffix = 7, ".m4s\n"
+		version, suffix = 7, ".m4s"
 	}
-	playlist := fmt.Appendf(make([]byte, 0, 256+96*len(infos)),
-		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXT-X-START:TIME-OFFSET=%d\n",
-		version, targetDuration/time.Second, first.GetMediaSequence(), discontinuitySequence, -2*targetDuration/time.Second)
-	if canBlockReload {
+	playlist := fmt.Appendf(make([]byte, 0, 256+96*len(listed.infos)),
+		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		version, listed.targetDuration/time.Second, first.GetMediaSequence(), discontinuitySequence)
+	if parts.target != 0 {
+		playlist = fmt.Appendf(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
+			(holdBackPartCount * parts.target).Seconds(), parts.target.Seconds())
+	} else if playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%d\n", -2*listed.targetDuration/time.Second); canBlockReload {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
-	for index, info := range infos {
-		if info.ProgramTimeNanos != 0 {
-			playlist = append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...)
-			playlist = append(time.Unix(0, info.ProgramTimeNanos).UTC().AppendFormat(playlist, programTimeLayout), '\n')
-		}
-		if hasDiscontinuityTag(info) {
-			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
-		}
-		if isMP4(info) && (index == 0 || info.Discontinuity) {
-			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
-		}
+	for index, info := range listed.infos {
+		playlist = parts.appendWholeParts(appendSegmentTags(playlist, info, index == 0), info.Number, suffix)
 		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
-		playlist = append(strconv.AppendUint(append(playlist, ",\n"...), info.Number, 10), suffix...)
+		playlist = append(append(strconv.AppendUint(append(playlist, ",\n"...), info.Number, 10), suffix...), '\n')
 	}
-	if hasEnded {
-		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)
+	if listed.hasEnded {
+		return append(playlist, "#EXT-X-ENDLIST\n"...)
+	}
+	if parts.target != 0 {
+		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], suffix)
+	}
+	return playlist
+}
+
+// appendSegmentTags appends the tags that precede a segment's parts.
+func appendSegmentTags(playlist []byte, info segment.Info, isFirst bool) []byte {
+	if info.ProgramTimeNanos != 0 {
+		playlist = append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...)
+		playlist = append(time.Unix(0, info.ProgramTimeNanos).UTC().AppendFormat(playlist, programTimeLayout), '\n')
+	}
+	if hasDiscontinuityTag(info) {
+		playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if isMP4(info) && (isFirst || info.Discontinuity) {
+		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
 	}
 	return playlist
 }

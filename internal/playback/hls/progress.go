@@ -17,8 +17,8 @@ const (
 
 // progress describes the latest playlist of a session on this server.
 type progress struct {
-	firstNumber, lastNumber uint64
-	targetDuration          time.Duration
+	firstNumber, lastNumber    uint64
+	targetDuration, partTarget time.Duration
 	// isLive is false for a rewind playlist, which a live one of the same viewer does not bound.
 	isLive   bool
 	listedAt time.Time
@@ -30,6 +30,7 @@ type mediaPlaylist struct {
 	infos          []segment.Info
 	targetDuration time.Duration
 	hasEnded       bool
+	parts          partList
 }
 
 // continuePlaylist returns the session's playlist up to the newest segment of snapshot, which must have one.
@@ -65,6 +66,10 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		}
 		listed.infos = infos[start:]
 	}
+	if path.partTarget != 0 && isLive && !path.isChromium {
+		listed.parts = listParts(snapshot, listed.infos, partListTargetDurations*listed.targetDuration, max(path.partTarget, previous.partTarget))
+		listed.targetDuration = max(listed.targetDuration, segment.RoundDuration(listed.parts.computeOpenDuration()))
+	}
 	skips := previous.skips
 	if path.isChromium {
 		removeProgramTimes(listed.infos)
@@ -75,7 +80,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	}
 	index.sessions[path.viewerID] = progress{
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
-		skips: skips,
+		skips: skips, partTarget: listed.parts.target,
 	}
 	return listed, nil
 }

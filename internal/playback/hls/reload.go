@@ -9,6 +9,8 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -27,8 +29,8 @@ var errReloadTimeout = errors.New("the blocking reload has timed out")
 
 // reloadDirective is what the query of a playlist request asks the server to wait for. The zero value is a plain request.
 type reloadDirective struct {
-	mediaSequence uint64
-	// isRequired is true if a playlist without mediaSequence is no valid response.
+	awaited delivery.PlaylistPosition
+	// isRequired is true if a playlist without awaited is no valid response.
 	isRequired bool
 	// problem is the response to a malformed query, unless the playlist has ended.
 	problem error
@@ -36,7 +38,7 @@ type reloadDirective struct {
 	receivedAt, blockedAt time.Time
 }
 
-func parseReloadDirective(query url.Values) reloadDirective {
+func parseReloadDirective(query url.Values, hasParts bool) reloadDirective {
 	directive := reloadDirective{isRequired: query.Has(api.QueryAwaitedSegment), receivedAt: time.Now()}
 	if query.Has(queryAwaitedPart) && !directive.isRequired {
 		return reloadDirective{problem: api.NewInvalidRequest("%s requires %s", queryAwaitedPart, api.QueryAwaitedSegment)}
@@ -49,26 +51,28 @@ func parseReloadDirective(query url.Values) reloadDirective {
 		if err != nil {
 			return reloadDirective{problem: api.NewInvalidRequest("%s is %q, expected a decimal integer", name, query.Get(name))}
 		}
-		if name != queryAwaitedPart { // Every part of a segment is listed with that segment.
-			directive.mediaSequence = value
+		if name != queryAwaitedPart {
+			directive.awaited.MediaSequence = value
+		} else if hasParts { // Otherwise every part is listed with its segment.
+			directive.awaited.PartCount = int(min(value, segment.MaxPartCount)) + 1
 		}
 	}
 	return directive
 }
 
-// checkPlaylist returns nil if listed answers the request.
-func (d reloadDirective) checkPlaylist(listed mediaPlaylist) error {
+// checkPlaylist returns nil if listed, which ends with snapshot, answers the request.
+func (d reloadDirective) checkPlaylist(listed mediaPlaylist, snapshot *replica.Snapshot) error {
 	lastSequence, timeout := listed.infos[len(listed.infos)-1].GetMediaSequence(), maxBlockedTargetDurations*listed.targetDuration
 	switch {
 	case listed.hasEnded:
 		return nil
-	case !d.isRequired || d.mediaSequence <= lastSequence:
+	case !d.isRequired || d.awaited.IsListed(snapshot):
 		return d.problem
-	case d.mediaSequence > lastSequence+delivery.MaxReloadLead:
-		return api.NewInvalidRequest("%s is %d, expected at most %d", api.QueryAwaitedSegment, d.mediaSequence, lastSequence+delivery.MaxReloadLead)
+	case d.awaited.MediaSequence > lastSequence+delivery.MaxReloadLead:
+		return api.NewInvalidRequest("%s is %d, expected at most %d", api.QueryAwaitedSegment, d.awaited.MediaSequence, lastSequence+delivery.MaxReloadLead)
 	case time.Since(d.receivedAt) >= timeout:
 		return errors.Join(errReloadTimeout, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-			"the broadcaster has not saved media sequence number %d within %v", d.mediaSequence, timeout).WithRetryAfter(time.Second))
+			"the broadcaster has not saved media sequence number %d within %v", d.awaited.MediaSequence, timeout).WithRetryAfter(time.Second))
 	}
 	return errSegmentAwaited
 }
@@ -79,7 +83,7 @@ func (s *Service) serveBlockingReload(writer http.ResponseWriter, request *http.
 	ctx, targetDuration := request.Context(), s.catalog.getTargetDuration(path)
 	directive.blockedAt = time.Now()
 	deadline := directive.receivedAt.Add(maxBlockedTargetDurations * targetDuration)
-	s.blockReload(ctx, writer, path.getSlotClaims(), directive.mediaSequence, deadline, func(writer http.ResponseWriter, isOutdated bool) {
+	s.blockReload(ctx, writer, path.getSlotClaims(), directive.awaited, deadline, func(writer http.ResponseWriter, isOutdated bool) {
 		var err error
 		if isOutdated { // Only a player that still runs repeats the request.
 			err = s.newPlainReloadRedirect(path)

@@ -21,8 +21,8 @@ func parseDiscontinuityNumbers(playlist string) map[int]int {
 			current, _ = strconv.Atoi(digits)
 		} else if line == "#EXT-X-DISCONTINUITY" {
 			current++
-		} else if resource, number := parseFileName(line); resource == resourceSegment {
-			numbers[int(number)] = current
+		} else if file := parseFileName(line); file.resource == resourceSegment {
+			numbers[int(file.number)] = current
 		}
 	}
 	return numbers

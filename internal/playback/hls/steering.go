@@ -86,7 +86,7 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
 	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
 		path.token = signer.SignToken(claims)
-		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatStartQuery()
+		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatQuery()
 	}
 
 	for _, backup := range audience.SelectStandbys(roster, path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1) {
@@ -120,7 +120,7 @@ func extendClaims(now time.Time, claims token.Claims) token.Claims {
 func buildBackupURL(signer *token.Signer, path sessionPath, claims token.Claims, backup cluster.Member) string {
 	claims.Server = backup.ID
 	path.token = signer.SignToken(claims)
-	return backup.PublicURL + path.buildPath(playlistFile) + path.formatStartQuery()
+	return backup.PublicURL + path.buildPath(playlistFile) + path.formatQuery()
 }
 
 // selectBackupVariants returns the URLs of listedPathways for a script in a browser, because Shaka Player ignores

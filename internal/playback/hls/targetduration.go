@@ -23,12 +23,15 @@ func parseStartNumber(sessionURL *url.URL) uint64 {
 	return number
 }
 
-// formatStartQuery returns the query with p.startNumber, or "" if that is 0.
-func (p sessionPath) formatStartQuery() string {
-	if p.startNumber == 0 {
-		return ""
+// formatQuery returns the query of the session's playlist and steering manifest. A rewind session has no parts.
+func (p sessionPath) formatQuery() string {
+	switch {
+	case p.partTarget != 0:
+		return "?" + queryPartTarget + "=" + strconv.FormatInt(p.partTarget.Milliseconds(), 10)
+	case p.startNumber != 0:
+		return "?" + queryStartNumber + "=" + strconv.FormatUint(p.startNumber, 10)
 	}
-	return "?" + queryStartNumber + "=" + strconv.FormatUint(p.startNumber, 10)
+	return ""
 }
 
 // parseTargetDuration returns 0 for a missing or malformed value.

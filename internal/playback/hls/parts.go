@@ -1,0 +1,130 @@
+package hls
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// Low-Latency HLS (draft-pantos-hls-rfc8216bis, 4.4.3.7, 4.4.4.9 and 6.2.2).
+const (
+	// queryPartTarget marks a session whose playlists have parts, and carries their least PART-TARGET in milliseconds.
+	queryPartTarget = "part_target"
+	// holdBackPartCount is the distance from the live edge that the draft recommends, in part targets.
+	holdBackPartCount = 3
+	// partListTargetDurations is the age up to which a playlist lists a segment's parts.
+	partListTargetDurations = 3
+)
+
+// parsePartTarget returns 0 for a missing or malformed value.
+func parsePartTarget(sessionURL *url.URL) time.Duration {
+	milliseconds, err := strconv.ParseUint(sessionURL.Query().Get(queryPartTarget), 10, 16)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// partList has the parts of a playlist. The zero value is that of a playlist without parts.
+type partList struct {
+	// whole are the newest listed segments, with consecutive numbers.
+	whole []*segment.Segment
+	// open follows them, or is nil.
+	open *replica.OpenSegment
+	// target is PART-TARGET, in whole milliseconds.
+	target time.Duration
+}
+
+// listParts returns the parts that snapshot has of the end of infos, within maxAge of the live edge, and of the open segment. A server
+// that has just received the stream lacks older parts, which no player needs.
+func listParts(snapshot *replica.Snapshot, infos []segment.Info, maxAge, minTarget time.Duration) (listed partList) {
+	var age time.Duration
+	addPart := func(part segment.PartInfo) {
+		age += part.Duration
+		listed.target = max(listed.target, minTarget, part.Duration.Round(time.Millisecond), time.Millisecond)
+	}
+	if listed.open = snapshot.GetOpenSuccessor(); listed.open != nil {
+		for _, part := range listed.open.Parts {
+			addPart(part.PartInfo)
+		}
+	}
+	for count := 1; count <= min(len(infos), len(snapshot.Segments)) && age < maxAge; count++ {
+		retained := snapshot.Segments[len(snapshot.Segments)-count:]
+		if retained[0].Number != infos[len(infos)-count].Number || len(retained[0].Parts) == 0 {
+			break
+		}
+		for _, part := range retained[0].Parts {
+			addPart(part)
+		}
+		listed.whole = retained
+	}
+	return listed
+}
+
+func (l partList) countOpenParts() int {
+	if l.open == nil {
+		return 0
+	}
+	return len(l.open.Parts)
+}
+
+// computeOpenDuration returns the media time of the open segment, which the target duration must cover too.
+func (l partList) computeOpenDuration() (duration time.Duration) {
+	for index := range l.countOpenParts() {
+		duration += l.open.Parts[index].Duration
+	}
+	return duration
+}
+
+func (l partList) appendWholeParts(playlist []byte, number uint64, suffix string) []byte {
+	for _, whole := range l.whole {
+		if whole.Number == number {
+			for _, part := range whole.Parts {
+				playlist = appendPart(playlist, number, part, suffix)
+			}
+		}
+	}
+	return playlist
+}
+
+// appendOpenParts ends the playlist whose last whole segment is newest.
+func (l partList) appendOpenParts(playlist []byte, newest segment.Info, suffix string) []byte {
+	number := newest.Number + 1
+	if l.open != nil {
+		playlist, number = appendSegmentTags(playlist, l.open.Info, false), l.open.Info.Number
+		for _, part := range l.open.Parts {
+			playlist = appendPart(playlist, number, part.PartInfo, suffix)
+		}
+	}
+	return fmt.Appendf(playlist, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d%s\"\n", number, l.countOpenParts(), suffix)
+}
+
+func appendPart(playlist []byte, number uint64, part segment.PartInfo, suffix string) []byte {
+	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), number, part.Index, suffix)
+	if part.IsIndependent {
+		playlist = append(playlist, ",INDEPENDENT=YES"...)
+	}
+	return append(playlist, '\n')
+}
+
+// servePart also answers a preload hint, once its part is saved.
+func servePart(ctx context.Context, writer http.ResponseWriter, session Session, number uint64, index int) error {
+	requested, err := session.FetchPart(ctx, number, index)
+	if err != nil {
+		return api.ConvertReadError(err, number)
+	}
+	session.CommitSlot()
+	if index == 0 {
+		trimmed := *requested
+		trimmed.Body, writer = removeInitialization(requested.Segment, requested.Body, writer)
+		requested = &trimmed
+	}
+	return finishBody(writer, session.WritePart(ctx, writer, requested))
+}
