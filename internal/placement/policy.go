@@ -1,5 +1,3 @@
-// Package placement decides which servers host each stream and where each viewer goes. Its
-// decisions are deterministic functions of state, time and a random source. It performs no I/O.
 package placement
 
 import (
