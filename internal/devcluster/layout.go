@@ -29,7 +29,7 @@ type Options struct {
 }
 
 const (
-	maxNodeCount = 2000
+	maxNodeCount = 1000
 	// regionSpacingDegrees puts the regions on the equator, in the order of their numbers.
 	regionSpacingDegrees = 5
 	maxRegionCount       = 180 / regionSpacingDegrees

@@ -15,7 +15,7 @@ const failoverHoldDuration = time.Minute
 // importTable connects the replicas that pull from other regions to a backbone.Planner. Only the serialized methods use it.
 type importTable struct {
 	planner *backbone.Planner
-	// pages lists the imports by backbone.GetPageIndex. planImports removes the entries that have ended.
+	// pages lists the imports by backbone.GetPageIndex. planNextPage removes the entries that have ended.
 	pages     [backbone.PageCount][]*importState
 	offers    [backbone.PageCount]*backbone.OfferPage
 	pageIndex int
@@ -64,10 +64,17 @@ func (t *importTable) getOfferPage(wallTime time.Time) *backbone.OfferPage {
 	return t.offers[backbone.GetPageIndex(uint64(wallTime.UnixNano()/int64(SummaryInterval)))]
 }
 
-// planImports examines the next page of imports: it renews their offers, and proposes better sources.
 func (r *planningRound) planImports() {
+	planner := r.policy.imports.planner
+	planner.StartRound(r.now, len(r.topology.directories))
+	for range planner.CountDuePages() {
+		r.planNextPage()
+	}
+}
+
+// planNextPage renews the offers of one page of imports, and proposes better sources.
+func (r *planningRound) planNextPage() {
 	t := &r.policy.imports
-	t.planner.StartRound(r.now, len(r.topology.directories))
 	t.pageIndex = (t.pageIndex + 1) % backbone.PageCount
 	offers := make(map[uint64]cluster.NodeID)
 	t.pages[t.pageIndex] = slices.DeleteFunc(t.pages[t.pageIndex], func(state *importState) bool {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,16 +33,32 @@ func readRoleUsage(b *testing.B, c *testcluster.Cluster, role cluster.Role) (usa
 	return usage
 }
 
+// startLargeFleet fits a fleet into 12 cores: each region has one directory node, each server has one processor,
+// and the servers start in batches.
+func startLargeFleet(b *testing.B, regionCount, serversPerRegion int) *testcluster.Cluster {
+	const batchSize = 100
+	c := testcluster.Start(b, testcluster.Options{Regions: regionCount})
+	b.Setenv("GOMAXPROCS", "1")
+	var ids []string
+	for index := len(c.ListNodes(cluster.RoleServer, "region-0")); index < serversPerRegion; index++ {
+		for region := range regionCount {
+			ids = append(ids, fmt.Sprintf("server-%d-%d", region, index))
+			c.DefineNode(ids[len(ids)-1], fmt.Sprintf("server-%d-0", region))
+		}
+	}
+	for batch := range slices.Chunk(ids, batchSize) {
+		c.RestartNodes(batch...)
+	}
+	return c
+}
+
 // BenchmarkIdleFleet reports what each process costs in fleets without streams. Run it with -benchtime 1x.
-// The largest needs 12 cores and 30 GB. It fails unless every server is reporting at the end.
+// The largest needs 12 cores and 25 GB. It fails unless every server is reporting at the end.
 func BenchmarkIdleFleet(b *testing.B) {
-	const settleTime, measuredTime = 15 * time.Second, 20 * time.Second
+	const settleTime, measuredTime = 10 * time.Second, 12 * time.Second
 	for _, shape := range [][2]int{{14, 9}, {14, 86}, {1, 78}, {1, 780}} {
 		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
-			b.Setenv("GOMAXPROCS", "2") // All processes share one machine.
-			startedAt := time.Now()
-			c := testcluster.Start(b, testcluster.Options{Regions: shape[0], ServersPerRegion: shape[1], DirectoriesPerRegion: 3})
-			b.ReportMetric(time.Since(startedAt).Seconds(), "start-s")
+			c := startLargeFleet(b, shape[0], shape[1])
 			time.Sleep(settleTime)
 
 			roles, before := []cluster.Role{cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata}, make(map[cluster.Role]roleUsage)

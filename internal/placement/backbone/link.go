@@ -14,12 +14,13 @@ const (
 	// excessMargin is the difference in utilization that justifies a move between two links without room.
 	excessMargin = 0.05
 
-	// A link is congested while more than half of its copies are late, and at least minLateCount.
+	// A link is congested while more than lateShare of its copies are late, and at least minLateCount.
+	lateShare    = 0.25
 	minLateCount = 2
 	// Congestion lowers a link's capacity to decreaseFactor times its load, once in each decreaseInterval. That
-	// covers a round of all pages, and the next segment of each copy.
-	decreaseFactor   = 0.8
-	decreaseInterval = 4 * time.Second
+	// covers the moves, and the next segment of each copy.
+	decreaseFactor   = 0.6
+	decreaseInterval = 3 * time.Second
 	// The estimate then grows by the load at the congestion in each recoveryDuration, until it has doubled that.
 	recoveryDuration = 400 * time.Second
 
@@ -74,7 +75,9 @@ func (l *link) computeExcess(bitrateBps int64, carriesCopy bool) float64 {
 	return 0
 }
 
-func (l *link) isCongested() bool { return l.lateCount >= minLateCount && 2*l.lateCount > l.copyCount }
+func (l *link) isCongested() bool {
+	return l.lateCount >= minLateCount && float64(l.lateCount) > lateShare*float64(l.copyCount)
+}
 
 // updateEstimate follows the congestion signal by multiplicative decrease and additive increase.
 func (l *link) updateEstimate(now, elapsed time.Duration) {

@@ -105,6 +105,15 @@ func (p *Planner) StartRound(now time.Duration, directoryCount int) {
 	p.directoryCount, p.roundAt = directoryCount, now
 }
 
+// CountDuePages returns the number of pages of copies that this round should examine. It is higher while
+// the queue of a link grows.
+func (p *Planner) CountDuePages() int {
+	if slices.ContainsFunc(p.links, func(inbound *link) bool { return inbound.isCongested() && inbound.computeUtilization(0) > 1 }) {
+		return PageCount / 4
+	}
+	return 1
+}
+
 // Charge is the load of one copy on its link. The zero value is no load.
 type Charge struct {
 	link       *link
