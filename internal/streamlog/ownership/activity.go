@@ -21,6 +21,8 @@ type broadcastActivity struct {
 	inheritedTimeoutAt time.Time
 	// formerOverdueMark is from the last epoch that this server has held, in this process or the previous one.
 	formerOverdueMark overdueMark
+	// stallMark is from the last stall of this process. That stall has moved the timeout, from which a mark is derived.
+	stallMark overdueMark
 	// returnDeadline, unless zero, is when the end of the broadcast becomes final.
 	returnDeadline time.Time
 }
@@ -45,6 +47,9 @@ func (b *broadcastActivity) getOverdueMark() overdueMark {
 	s := b.stream
 	if s.role == roleNone {
 		return b.formerOverdueMark
+	}
+	if mark := b.stallMark; mark.epoch == s.record.Epoch && mark.position == s.tail.GetPosition() && !b.lastUploadAt.After(mark.idleSince) {
+		return mark
 	}
 	idleSince, workedUntil := b.getTimeoutAt().Add(-broadcastTimeout), timing.GetEarlier(s.detector.silentSince, s.node.now)
 	if s.coordinator.transition != nil {
@@ -131,6 +136,7 @@ func (b *broadcastActivity) discountIdleStall(stall time.Duration) {
 		b.inheritedTimeoutAt = b.inheritedTimeoutAt.Add(stall)
 	}
 	if s.role != roleNone && !mark.idleSince.IsZero() {
+		b.stallMark = mark
 		b.inheritedTimeoutAt = timing.GetEarlier(b.getTimeoutAt(), s.node.getOverdueTimeoutAt(mark.idleSince, s.tail.Duration))
 	}
 }

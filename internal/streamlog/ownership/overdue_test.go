@@ -144,3 +144,14 @@ func TestWrongClockOfOneRestartedHolderDoesNotEndABroadcastEarly(t *testing.T) {
 		sim.expectEndWithin(t, uploadedAt, 2*time.Second)
 	}
 }
+
+func TestOverdueBroadcastEndsAfterItsOnlyHolderIsPausedPastTheTimeout(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	uploadedAt, holders := sim.now, sim.listHolders()
+	sim.runFor(15 * time.Second)
+	sim.metadataDownUntil = sim.now.Add(85 * time.Second)
+	holders[0].killProcess(time.Hour)
+	sim.runFor(65 * time.Second)
+	holders[1].pausedUntil = sim.now.Add(20 * time.Second)
+	sim.expectEndWithin(t, uploadedAt, 25*time.Second)
+}
