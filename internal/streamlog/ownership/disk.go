@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,8 +15,10 @@ import (
 
 // diskHealth tracks failed writes, and slow reads and writes.
 type diskHealth struct {
-	writes  map[segmentlog.Key]time.Time // Start times of the writes in flight.
-	stalled bool
+	writes map[segmentlog.Key]time.Time // Start times of the writes in flight.
+	// failedWrites has the time of each recent failed write of an entry. The entry may still appear after a restart.
+	failedWrites map[segmentlog.Key]time.Time
+	stalled      bool
 	// stalledReadCount is the number of reads in flight that have taken ReadStallTimeout.
 	stalledReadCount int
 	backoff          time.Duration
@@ -30,6 +33,7 @@ func (d *diskHealth) isHealthy(now time.Time) bool {
 }
 
 func (d *diskHealth) checkWrites(now time.Time) {
+	maps.DeleteFunc(d.failedWrites, func(_ segmentlog.Key, failedAt time.Time) bool { return now.Sub(failedAt) > assignmentLifetime })
 	d.stalled = d.stalledReadCount > 0
 	for _, startedAt := range d.writes {
 		d.stalled = d.stalled || now.Sub(startedAt) > writeTimeout
@@ -103,6 +107,7 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 		written.readFailure, written.isUnsynced = readFailureNone, false
 		s.window.markDurable(written)
 	} else {
+		n.disk.failedWrites[key] = now
 		s.window.replaceEntry(written)
 	}
 	if written.durable {

@@ -114,7 +114,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		assignments:        make(map[string][]assignment),
 		retainedEntries:    make(map[streamPosition]*entry),
 		retainedSegments:   make(map[streamNumber]*entry),
-		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time)},
+		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 	}
 	var receipts []func()

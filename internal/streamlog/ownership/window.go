@@ -334,9 +334,14 @@ func (w *window) reconcileEntry(e *entry) {
 	}
 }
 
-// hasOmittedTail reports whether findNewestEntry has omitted an entry of epoch above newest, which may be nil.
+// hasOmittedTail reports whether findNewestEntry has omitted an entry or a failed write of epoch above newest, which may be nil.
 // Like an empty disk, the report of newest then does not show that higher positions are unused.
 func (w *window) hasOmittedTail(epoch uint64, newest *entry) bool {
+	for key := range w.stream.node.disk.failedWrites {
+		if key.Stream == w.stream.name && key.Epoch == epoch && (newest == nil || key.Number > newest.GetPosition()) {
+			return true
+		}
+	}
 	for _, e := range w.entries {
 		if e.Epoch == epoch && !w.mayBeTail(e) && (newest == nil || e.GetPosition() > newest.GetPosition()) {
 			return true

@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
@@ -59,4 +60,30 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A failed write may reappear after a restart, marked as saved. The backup's silence about it must not close the range.
+func TestWitnessWithAFailedWriteDoesNotCloseARange(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.runFor(time.Second)
+	holders := sim.listHolders()
+	owner, backup := holders[0], holders[1]
+	sim.cutLinks(holders, sim.listOtherServers(holders...), sim.now.Add(30*time.Second))
+	backup.metadataCutUntil, backup.diskFailsUntil = sim.now.Add(30*time.Second), sim.now.Add(time.Second)
+	owner.metadataCutUntil = backup.metadataCutUntil
+	owner.submitRequest(newRequest("a", 1))
+	sim.runFor(time.Second)
+	owner.crashProcess(45 * time.Second)
+	owner.disk, owner.residue, owner.heldStreams = disk{}, disk{}, nil
+	for range 30 {
+		sim.listOtherServers(holders...)[0].node.InspectStream(sim.now, streamName)
+		sim.runFor(2 * time.Second)
+	}
+	if sim.reasonCounts[ownership.ReasonJump] != 1 || len(backup.residue) == 0 {
+		t.Fatalf("epochs = %v and failed writes = %v, expected a jump and one write", sim.reasonCounts, backup.residue)
+	}
+	if actual := sim.listHolders()[0].lookUpSegment(2).Status; actual != logpb.ReadStatus_READ_STATUS_UNKNOWN {
+		t.Errorf("status of the number of the failed write = %v, expected 503", actual)
+	}
+	sim.requireNoViolation(t)
 }
