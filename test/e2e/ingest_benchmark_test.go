@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
@@ -38,13 +40,25 @@ func BenchmarkIngestLoad(b *testing.B) {
 	for _, streamCount := range []int{100, 500, 1000} {
 		b.Run(fmt.Sprintf("streams=%d", streamCount), func(b *testing.B) {
 			for b.Loop() {
-				measureIngestLoad(b, streamCount)
+				measureIngestLoad(b, streamCount, 0)
 			}
 		})
 	}
 }
 
-func measureIngestLoad(b *testing.B, streamCount int) {
+// BenchmarkIngestParts is BenchmarkIngestLoad with 100 streams, whose segments are whole or have 4, 8 or 10 parts.
+func BenchmarkIngestParts(b *testing.B) {
+	for _, partCount := range []int{0, 4, 8, 10} {
+		b.Run(fmt.Sprintf("parts=%d", partCount), func(b *testing.B) {
+			for b.Loop() {
+				measureIngestLoad(b, 100, partCount)
+			}
+		})
+	}
+}
+
+// measureIngestLoad uploads whole segments if partCount is 0.
+func measureIngestLoad(b *testing.B, streamCount, partCount int) {
 	c := testcluster.Start(b, testcluster.Options{ServersPerRegion: 1})
 	defer c.StopCluster()
 	servers := c.ListNodes(cluster.RoleServer, cluster.AllRegions)
@@ -58,7 +72,8 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 	for index := range keys {
 		keys[index] = c.CreateKey(fmt.Sprintf("stream-%d", index))
 	}
-	payload := make([]byte, ingestSegmentBytes)
+	uploadCount := max(partCount, 1)
+	payload := make([]byte, ingestSegmentBytes/uploadCount)
 	rand.Read(payload)
 
 	var latencies eventLog[time.Duration]
@@ -67,21 +82,26 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 	startedAt, startCPUSeconds := time.Now(), sumMetric("process_cpu_seconds_total")
 	for streamIndex, key := range keys {
 		publishers.Go(func() {
-			httpClient := &http.Client{Transport: &http.Transport{}}
+			httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: api.MaxPartsInFlight}}
 			defer httpClient.CloseIdleConnections()
-			scheduledAt := startedAt.Add(ingestSegmentInterval * time.Duration(streamIndex) / time.Duration(streamCount))
-			for index := range ingestSegmentCount {
+			var uploads errgroup.Group
+			if uploads.SetLimit(1); partCount > 0 {
+				uploads.SetLimit(api.MaxPartsInFlight)
+			}
+			for sequence := range ingestSegmentCount * uploadCount {
+				scheduledAt := startedAt.Add(ingestSegmentInterval*time.Duration(streamIndex)/time.Duration(streamCount) + ingestSegmentInterval*time.Duration(sequence)/time.Duration(uploadCount))
 				time.Sleep(time.Until(scheduledAt))
-				err := errIngestUnavailable
-				for ; errors.Is(err, errIngestUnavailable) && time.Since(startedAt) < ingestLoadTimeout; attemptCount.Add(1) {
-					err = uploadIngestSegment(httpClient, servers[streamIndex%len(servers)], streamIndex, key, index, payload)
-				}
-				if err != nil {
-					b.Error(err)
-					return
-				}
-				latencies.appendEvent(time.Since(scheduledAt))
-				scheduledAt = scheduledAt.Add(ingestSegmentInterval)
+				uploads.Go(func() error {
+					err := errIngestUnavailable
+					for ; errors.Is(err, errIngestUnavailable) && time.Since(startedAt) < ingestLoadTimeout; attemptCount.Add(1) {
+						err = uploadIngestPayload(httpClient, servers[streamIndex%len(servers)], streamIndex, key, sequence, partCount, payload)
+					}
+					latencies.appendEvent(time.Since(scheduledAt))
+					return err
+				})
+			}
+			if err := uploads.Wait(); err != nil {
+				b.Error(err)
 			}
 		})
 	}
@@ -94,19 +114,28 @@ func measureIngestLoad(b *testing.B, streamCount int) {
 	b.ReportMetric(timing.GetQuantile(sorted, 0.5).Seconds()*1000, "p50-ms")
 	b.ReportMetric(timing.GetQuantile(sorted, 0.99).Seconds()*1000, "p99-ms")
 	b.ReportMetric(cpuSeconds/time.Since(startedAt).Seconds()/serverCount, "cores/server")
+	for unit, name := range map[string]string{"syncs/s": "bitlark_segmentlog_commit_seconds_count", "writes/s": "bitlark_segmentlog_appended_entries_total"} {
+		b.ReportMetric(sumMetric(name)/time.Since(startedAt).Seconds()/serverCount, unit)
+	}
 	b.ReportMetric(sumMetric("process_resident_memory_bytes")/serverCount/1e6, "MB/server")
 	b.ReportMetric(sumMetric("bitlark_ingest_epochs_total")-float64(streamCount), "takeovers")
 	b.ReportMetric(float64(int(attemptCount.Load())-len(sorted)), "retries")
 	b.ReportMetric(0, "ns/op")
 }
 
-// uploadIngestSegment uploads payload with a unique prefix, and checks the number that it gets.
-func uploadIngestSegment(httpClient *http.Client, server devcluster.Node, streamIndex int, key string, index int, payload []byte) error {
-	prefix := binary.BigEndian.AppendUint64(nil, uint64(streamIndex*ingestSegmentCount+index))
+// uploadIngestPayload uploads payload with a unique prefix, and checks the number that it gets. sequence counts the uploads of the stream.
+func uploadIngestPayload(httpClient *http.Client, server devcluster.Node, streamIndex int, key string, sequence, partCount int, payload []byte) error {
+	index := sequence / max(partCount, 1)
+	prefix := binary.BigEndian.AppendUint64(nil, uint64(streamIndex<<32+sequence))
 	url := fmt.Sprintf("%s/v1/streams/stream-%d/broadcasts/a/segments/%d", server.URL, streamIndex, index)
 	request, err := http.NewRequest(http.MethodPut, url, io.MultiReader(bytes.NewReader(prefix), bytes.NewReader(payload[len(prefix):])))
 	if err != nil {
 		return err
+	}
+	if partCount > 0 {
+		request.URL.Path += fmt.Sprint("/parts/", sequence%partCount)
+		request.Header.Set(api.HeaderDuration, fmt.Sprint(ingestSegmentInterval.Seconds()/float64(partCount)))
+		request.Header.Set(api.HeaderLastPart, fmt.Sprint(sequence%partCount == partCount-1))
 	}
 	request.ContentLength = int64(len(payload))
 	request.Header.Set("Authorization", "Bearer "+key)

@@ -21,6 +21,9 @@ type mutation struct {
 	violation string
 }
 
+// modelViolation selects the exhaustive model of parts in place of the schedules.
+const modelViolation = "model of parts"
+
 func listMutations() []mutation {
 	const anySafetyViolation = "two contents|two numbers|false proof|false absence|false rejection|early expiry"
 	return []mutation{
@@ -80,6 +83,10 @@ func listMutations() []mutation {
 		{"keep the parts of an abandoned segment", "query.go", "lastNumber = r.GetLastNumber()", "", "early expiry"},
 		{"prove no segment below an unresolved range", "proof.go", "mayHaveNewerSegment(record, number)", "mayHaveNewerSegment(record, tail.GetPosition())", "false proof"},
 		{"copy all entries of a segment that a restored record divides", "retained.go", " && last.Open == nil && s.repair.isRepairSource(last.getKey())", " && last != nil", "not repaired"},
+		{"model: never close a segment without a seal", "nextentry.go", " && s.tail.Number >= s.record.FirstNumber", "", modelViolation},
+		{"model: raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", modelViolation},
+		{"model: name the newest segment of a resolved range", "proof.go", "number = max(number, r.GetLastWholeNumber())", "", modelViolation},
+		{"model: take down all positions", "takedown.go", "max(record.Ceiling+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
 		{"name the open parts in a proof", "proof.go", "s.tail.Number, s.tail.PartCount", "s.tail.Number, s.tail.PartCount-1", "false proof"},
 	}
 }
@@ -123,7 +130,11 @@ func simulateMutant(t *testing.T, file, source, violation string, scheduleCount 
 			t.Fatal(err)
 		}
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "Schedules|AfterAJump", "-failfast", ".",
+	tests := "Schedules|AfterAJump"
+	if violation == modelViolation {
+		tests = "ModelOfParts"
+	}
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", tests, "-failfast", ".",
 		fmt.Sprint("-schedules=", scheduleCount), "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
