@@ -23,9 +23,7 @@ type largestRegion struct {
 	lookupTime, reportTime, longestPlanTime time.Duration
 }
 
-const largestRegionStreamCount = 60_000
-
-func newLargestRegion() *largestRegion {
+func newLargestRegion(serverCount, streamCount int) *largestRegion {
 	r := &largestRegion{
 		now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2)),
 		replicas: make(map[cluster.NodeID]map[string]*ReplicaReport), unreported: make(map[cluster.NodeID]map[string]*ReplicaReport),
@@ -42,7 +40,7 @@ func newLargestRegion() *largestRegion {
 			directories = append(directories, newMember(cluster.RoleDirectory, index))
 		}
 		summary := RegionSummary{Region: fmt.Sprint(regionIndex), NewViewerFreeBps: testCapacityBps}
-		for index := range 12 * weight {
+		for index := range serverCount * weight / 100 {
 			server := newMember(cluster.RoleServer, index)
 			servers, summary.Servers = append(servers, server), append(summary.Servers, server.ID)
 			summary.ServerBudgets = append(summary.ServerBudgets, ServerBudget{testCapacityBps / 2, testCapacityBps / 2})
@@ -56,7 +54,7 @@ func newLargestRegion() *largestRegion {
 	}
 	r.policy = NewPolicy(directories[0], DefaultSettings())
 	r.policy.SetRoster(r.now, cluster.NewRoster(append(servers, directories...)))
-	for index := range largestRegionStreamCount {
+	for index := range streamCount {
 		r.policy.SetStream(r.now, cluster.StreamLocation{
 			Stream: fmt.Sprint(index), Owner: servers[r.random.IntN(len(servers))].ID, Backup: servers[r.random.IntN(len(servers))].ID, BitrateBps: testBitrateBps, Live: true,
 		})
@@ -77,6 +75,9 @@ func (r *largestRegion) runRound(isConnected bool, requests ...RouteRequest) {
 		if stream, replicas := requests[index].Stream, r.replicas[decision.Target]; replicas != nil {
 			if replicas[stream] == nil {
 				replicas[stream] = &ReplicaReport{Stream: stream}
+				if len(decision.Commands) > 0 && len(decision.Commands[0].Sources) > 0 {
+					replicas[stream].Source = decision.Commands[0].Sources[0]
+				}
 			}
 			replicas[stream].ViewerCount++
 			replicas[stream].AdmittedCount++
@@ -125,16 +126,20 @@ func (r *largestRegion) measurePhase(b *testing.B, name string, duration time.Du
 	b.ReportMetric(1e3*r.longestPlanTime.Seconds(), name+"-longest-plan-ms")
 }
 
-// BenchmarkLargestRegion sends all lookups of a region with 156 servers to one of its directory nodes.
+// BenchmarkLargestRegion sends all lookups of a region with 13% of the fleet to one of its directory nodes.
 func BenchmarkLargestRegion(b *testing.B) {
-	for b.Loop() {
-		r := newLargestRegion()
-		popularity := rand.NewZipf(r.random, 1.1, 3, largestRegionStreamCount-1)
-		r.measurePhase(b, "ramp", 40*time.Second, true, 338_000, func() RouteRequest { return RouteRequest{Stream: fmt.Sprint(popularity.Uint64())} })
-		r.measurePhase(b, "raid", 5*time.Second, true, 398_000, func() RouteRequest { return RouteRequest{Stream: "200"} })
-		for range SummaryTimeout/PlanInterval + 1 {
-			r.runRound(false)
-		}
-		r.measurePhase(b, "evacuation", time.Second, false, 338_000, func() RouteRequest { return r.viewers[r.random.IntN(338_000)] })
+	for _, fleet := range []struct{ serverCount, streamCount, regionViewerCount int }{{1200, 60_000, 338_000}, {6000, 150_000, 650_000}} {
+		b.Run(fmt.Sprint("servers=", fleet.serverCount), func(b *testing.B) {
+			for b.Loop() {
+				r, viewerCount := newLargestRegion(fleet.serverCount, fleet.streamCount), fleet.regionViewerCount
+				popularity := rand.NewZipf(r.random, 1.1, 3, uint64(fleet.streamCount-1))
+				r.measurePhase(b, "ramp", 40*time.Second, true, viewerCount, func() RouteRequest { return RouteRequest{Stream: fmt.Sprint(popularity.Uint64())} })
+				r.measurePhase(b, "raid", 5*time.Second, true, 398_000, func() RouteRequest { return RouteRequest{Stream: "200"} })
+				for range SummaryTimeout/PlanInterval + 1 {
+					r.runRound(false)
+				}
+				r.measurePhase(b, "evacuation", time.Second, false, viewerCount, func() RouteRequest { return r.viewers[r.random.IntN(viewerCount)] })
+			}
+		})
 	}
 }

@@ -55,3 +55,9 @@ func (l *lookup) routeToNearbyRegion(regionsByDistance []*regionState) cluster.N
 	}
 	return l.routeToOffer(best, false)
 }
+
+// isServedNearby reports whether a viewer of another region may stay in this one, because routeToNearbyRegion sends such viewers.
+func (l *lookup) isServedNearby() bool {
+	limit := l.policy.settings.NearbyReplicaRoundTrip
+	return limit > 0 && l.stream.demand.replicaTarget.Load() <= 1 && l.topology.estimateRoundTrip(l.Region, l.policy.self.ID) <= limit
+}

@@ -78,6 +78,9 @@ func (l *lookup) chooseTarget() Decision {
 	}
 	switch l.Kind {
 	case ViewerMoving:
+		if l.IsReturning && l.isServedNearby() {
+			return Decision{}
+		}
 		if l.IsReturning {
 			return Decision{Target: l.routeReturningViewer()}
 		}

@@ -136,6 +136,7 @@ func TestNearbyReplicaServesOnlyTheFirstViewers(t *testing.T) {
 		f.checkTarget(RouteRequest{}, "near-server")
 	}
 	f.checkTarget(RouteRequest{}, f.servers[0].id)
+	f.checkTarget(RouteRequest{Kind: ViewerMoving, IsReturning: true, Region: "near"}, "")
 }
 
 func TestSilentServerGetsNoViewers(t *testing.T) {

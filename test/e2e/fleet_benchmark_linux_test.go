@@ -1,14 +1,20 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
@@ -31,6 +37,27 @@ func readRoleUsage(b *testing.B, c *testcluster.Cluster, role cluster.Role) (usa
 		usage.memoryBytes += float64(status.RssAnon) / float64(len(nodes))
 	}
 	return usage
+}
+
+// reportUsage reports the usage of each role during duration, with prefix before the units.
+func reportUsage(b *testing.B, c *testcluster.Cluster, prefix string, duration time.Duration) {
+	roles, before := []cluster.Role{cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata}, make(map[cluster.Role]roleUsage)
+	countTransactions := func() float64 {
+		return readNodeMetric(b, c.GetNode(etcdID), `grpc_server_started_total{grpc_method="Txn"`)
+	}
+	transactionCount, startedAt := countTransactions(), time.Now()
+	for _, role := range roles {
+		before[role] = readRoleUsage(b, c, role)
+	}
+	time.Sleep(duration)
+	seconds := time.Since(startedAt).Seconds()
+	for _, role := range roles {
+		usage := readRoleUsage(b, c, role)
+		b.ReportMetric(1000*(usage.cpuSeconds-before[role].cpuSeconds)/seconds, prefix+string(role)+"-millicores")
+		b.ReportMetric(usage.memoryBytes/1e6, prefix+string(role)+"-MB")
+	}
+	b.ReportMetric((countTransactions()-transactionCount)/seconds, prefix+"etcd-transactions/s")
+	b.ReportMetric(0, "ns/op")
 }
 
 // startLargeFleet fits a fleet into 12 cores: each region has one directory node, each server has one processor,
@@ -60,30 +87,62 @@ func BenchmarkIdleFleet(b *testing.B) {
 		b.Run(fmt.Sprintf("%dx%d", shape[0], shape[1]), func(b *testing.B) {
 			c := startLargeFleet(b, shape[0], shape[1])
 			time.Sleep(settleTime)
-
-			roles, before := []cluster.Role{cluster.RoleServer, cluster.RoleDirectory, cluster.RoleMetadata}, make(map[cluster.Role]roleUsage)
-			countTransactions := func() float64 {
-				return readNodeMetric(b, c.GetNode(etcdID), `grpc_server_started_total{grpc_method="Txn"`)
-			}
-			transactionCount, startedAt := countTransactions(), time.Now()
-			for _, role := range roles {
-				before[role] = readRoleUsage(b, c, role)
-			}
-			time.Sleep(measuredTime)
-			seconds := time.Since(startedAt).Seconds()
-			for _, role := range roles {
-				usage := readRoleUsage(b, c, role)
-				b.ReportMetric(1000*(usage.cpuSeconds-before[role].cpuSeconds)/seconds, string(role)+"-millicores")
-				b.ReportMetric(usage.memoryBytes/1e6, string(role)+"-MB")
-			}
-			b.ReportMetric((countTransactions()-transactionCount)/seconds, "etcd-transactions/s")
+			reportUsage(b, c, "", measuredTime)
 			b.ReportMetric(countMeanSockets(c, cluster.RoleServer), "server-sockets")
 			b.ReportMetric(countMeanSockets(c, cluster.RoleDirectory), "directory-sockets")
-			b.ReportMetric(0, "ns/op")
 			for _, node := range c.ListNodes(cluster.RoleDirectory, cluster.AllRegions) {
 				if actual := readNodeMetric(b, node, "bitlark_directory_reporting_servers"); int(actual) != shape[1] {
 					b.Errorf("%s has reports of %v servers, expected %d", node.ID, actual, shape[1])
 				}
+			}
+		})
+	}
+}
+
+// BenchmarkLargeRoster runs three nodes whose roster also has the records of many servers that do not run. It measures
+// them while the roster is constant, and while ten records change each second, as in a rolling restart. Run it with -benchtime 1x.
+func BenchmarkLargeRoster(b *testing.B) {
+	const measuredTime, regionCount = 15 * time.Second, 14
+	for _, serverCount := range []int{120, 1200, 6000} {
+		b.Run(fmt.Sprint("servers=", serverCount), func(b *testing.B) {
+			c := testcluster.Start(b, testcluster.Options{Regions: 1})
+			secrets, secretsErr := config.ReadSecretFile("secret-file", c.GetFlag(etcdID, "secret-file"))
+			identity, identityErr := secrets.NewClusterTLS()
+			etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.GetFlag(etcdID, "client-url")}, TLS: identity})
+			if err = errors.Join(secretsErr, identityErr, err); err != nil {
+				b.Fatal(err)
+			}
+			defer etcd.Close()
+			registerServer := func(index int) error {
+				id := fmt.Sprint("absent-server-", index)
+				member := cluster.Member{
+					ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: fmt.Sprint("region-", index%regionCount), BootID: cluster.BootID(rand.Uint64()),
+					PeerAddress: "127.0.0.1:1", PublicURL: "https://" + id + ".invalid", FailureDomain: id, CapacityBps: 25e9,
+				}
+				_, err := etcd.Txn(b.Context()).Then(
+					clientv3.OpPut(store.MemberPrefix+id, store.EncodeValue(member)), clientv3.OpPut(store.LeasePrefix+id, store.EncodeValue(member.BootID))).Commit()
+				return err
+			}
+			var writes errgroup.Group
+			writes.SetLimit(64)
+			for index := range serverCount {
+				writes.Go(func() error { return registerServer(index) })
+			}
+			if err := writes.Wait(); err != nil {
+				b.Fatal(err)
+			}
+			time.Sleep(measuredTime / 2)
+			reportUsage(b, c, "", measuredTime)
+
+			writes.Go(func() (err error) {
+				for endAt := time.Now().Add(measuredTime); err == nil && time.Now().Before(endAt); time.Sleep(100 * time.Millisecond) {
+					err = registerServer(rand.N(serverCount))
+				}
+				return err
+			})
+			reportUsage(b, c, "restart-", measuredTime)
+			if err := writes.Wait(); err != nil {
+				b.Fatal(err)
 			}
 		})
 	}

@@ -183,7 +183,7 @@ func (p *Planner) ChooseSources(now time.Duration, moved Copy) []cluster.NodeID 
 			return nil
 		}
 		for _, next := range options {
-			if now < next.link.offers.expiresAt && compareOptions(next, best) < 0 {
+			if !next.link.offers.isSilent(now) && compareOptions(next, best) < 0 {
 				best = next
 			}
 		}
