@@ -28,11 +28,11 @@ func (c *PublishCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--segment-duration is %v, expected 1s to 8s", c.SegmentDuration)
 	}
 	bitrateBps := int64(c.BitrateMbps * 1e6)
-	source := func(emitSegment func(media.Segment) error) error {
-		return media.CutMPEGTS(os.Stdin, c.SegmentDuration, emitSegment, func(message string) { fmt.Fprintln(os.Stderr, "warning:", message) })
+	source := func(emitPart func(media.Part) error) error {
+		return media.CutMPEGTS(os.Stdin, c.SegmentDuration, emitPart, func(message string) { fmt.Fprintln(os.Stderr, "warning:", message) })
 	}
 	if c.Demo {
-		source, bitrateBps = demo.GenerateSegments, demo.BitrateBps
+		source, bitrateBps = demo.GenerateParts, demo.BitrateBps
 	} else if isTerminal(os.Stdin) {
 		return errors.New("standard input is not a pipe or file: use `ffmpeg ... -f mpegts - | bitlark publish ...` or --demo")
 	}
@@ -55,9 +55,8 @@ func (c *PublishCommand) Run(ctx context.Context) error {
 			return
 		}
 		savedCount++
-		segment := outcome.Segment
-		fmt.Fprintf(os.Stderr, "segment %d: %.2f s, %.2f Mbit/s, saved in %d ms\n", outcome.Number, segment.Duration.Seconds(),
-			float64(len(segment.Body))*8/1e6/segment.Duration.Seconds(), time.Since(segment.CompletedAt).Milliseconds())
+		fmt.Fprintf(os.Stderr, "segment %d: %.2f s, %.2f Mbit/s, saved in %d ms\n", outcome.Number, outcome.Duration.Seconds(),
+			float64(outcome.Size)*8/1e6/outcome.Duration.Seconds(), time.Since(outcome.CompletedAt).Milliseconds())
 	})
 	fmt.Fprintf(os.Stderr, "%d segments saved, %d dropped", savedCount, droppedCount)
 	if unconfirmedCount > 0 {

@@ -16,6 +16,9 @@ type bitrateEstimator struct {
 	reservedBps int64
 	// windowBits and windowSeconds describe the recent segments.
 	windowBits, windowSeconds float64
+	// openBytes and openDuration describe the parts of the current segment.
+	openBytes    int
+	openDuration time.Duration
 }
 
 // declareBitrate also fills an empty window, so that an encoder's initial burst does not raise the estimate.
@@ -24,6 +27,18 @@ func (e *bitrateEstimator) declareBitrate(bitrateBps int64) {
 		e.windowBits, e.windowSeconds = float64(bitrateBps)*bitrateWindow.Seconds(), bitrateWindow.Seconds()
 	}
 	e.reservedBps = max(e.reservedBps, int64(float64(bitrateBps)*bitrateMargin))
+}
+
+// addPart returns the bitrate to declare with that part. The estimate changes only with a whole segment, because a
+// keyframe's part is far above the mean. Until there is one, the result is a lower bound.
+func (e *bitrateEstimator) addPart(size int, duration time.Duration, isLast bool) int64 {
+	if e.openBytes, e.openDuration = e.openBytes+size, e.openDuration+duration; isLast {
+		e.addSegment(e.openBytes, e.openDuration)
+		e.openBytes, e.openDuration = 0, 0
+	} else if e.reservedBps == 0 && e.openBytes == size {
+		return int64(float64(8*size)/bitrateWindow.Seconds()) + 1
+	}
+	return e.reservedBps
 }
 
 // addSegment returns the bitrate to declare with that segment.

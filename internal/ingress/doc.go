@@ -6,7 +6,8 @@
 //
 //   - No media is read before the cluster has accepted the key.
 //   - The reader never waits for the cluster, so a failover does not reach the encoder.
-//   - The uploader skips no segment. If one is unsaved for client.DefaultMaxBacklog, the connection closes.
+//   - The uploader skips only the rest of a segment that the cluster has closed or abandoned. If a part is unsaved for
+//     client.DefaultMaxBacklog, the connection closes.
 //   - Only the encoder's clean stop ends the broadcast. After any other end, viewers wait for its next connection.
 //   - The broadcast is active only while frames arrive, so the cluster can replace that of a half-open connection.
 package ingress

@@ -32,11 +32,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Closed connections: stopped, disconnected, timeout, shutdown, unauthorized, busy, rate-limit, invalid-input, overloaded, unavailable or internal-error.",
 		}, []string{"protocol", "result"}),
 		losses: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "bitlark_ingress_losses_total", Help: "Interruptions of a broadcast by lost or malformed input. Each is marked as a discontinuity.",
+			Name: "bitlark_ingress_losses_total", Help: "Interruptions of a broadcast by lost or malformed input, or by a segment that the cluster has cut short. Each is marked as a discontinuity.",
 		}, []string{"protocol"}),
 		savedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "bitlark_ingress_saved_bytes_total", Help: "Bytes of the segments that the cluster has saved."}),
 		saveSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "bitlark_ingress_save_seconds", Help: "Time from the last frame of a segment to its acknowledgement.",
+			Name: "bitlark_ingress_save_seconds", Help: "Time from the last frame of a part to its acknowledgement.",
 		}),
 	}
 }

@@ -11,15 +11,15 @@ import (
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/segmenter"
 	"bitlark.example/bitlark/internal/publish/broadcast"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
-	partDuration = 500 * time.Millisecond
 	// frameTimeout closes a connection that sends no frame, whatever else it sends.
 	frameTimeout = 15 * time.Second
 	// firstFrameAllowance covers the longest SRT latency and an encoder's lookahead.
 	firstFrameAllowance = 10 * time.Second
-	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished segment of a connection
+	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished part of a connection
 	// that broke earlier is discarded, because it could follow the segments of the encoder's next connection.
 	maxTailAge = 1500 * time.Millisecond
 )
@@ -41,7 +41,7 @@ type receiver struct {
 func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
 	pacer := broadcast.NewPacer()
 	return &receiver{session: s, uploads: uploads, startedAt: time.Now(), segmenter: segmenter.New(segmenter.Options{
-		SegmentDuration: s.options.SegmentDuration, PartDuration: partDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
+		SegmentDuration: s.options.SegmentDuration, PartDuration: timeouts.PartDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
 		StartDelay: s.openDuration,
 		EmitPart: func(part segmenter.Part) error {
 			pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.

@@ -111,7 +111,7 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 			return err
 		})
 	}
-	startTask(func() error { return uploads.uploadQueue(uploadContext) })
+	startTask(func() error { return uploads.uploadQueue(uploadContext, s.reportDroppedParts) })
 	startTask(func() error {
 		if err := publisher.SendHeartbeats(ctx, input.takeActivity); ctx.Err() == nil {
 			return classifyClusterError(err)
@@ -125,6 +125,11 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 		return err
 	}
 	return classifyClusterError(publisher.Close(context.WithoutCancel(ctx)))
+}
+
+func (s *session) reportDroppedParts(cause error) {
+	s.metrics.losses.WithLabelValues(s.protocol).Inc()
+	s.logger.Warn("the rest of a segment is dropped", "error", cause)
 }
 
 // classifyClusterError wraps an error of a client.Publisher in the matching error of this package.

@@ -1,7 +1,9 @@
 package ingress
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -17,15 +19,14 @@ const (
 	maxQueuedSegmentSizes = 4
 )
 
-// uploader joins parts to segments, and saves those in order.
+// uploader saves parts in order.
 type uploader struct {
 	metrics        *metrics
 	maxQueuedBytes int64
-	queue          chan client.Segment
+	queue          chan client.Part
 	queuedBytes    atomic.Int64
 
-	// The fields below belong to the reader's goroutine.
-	current client.Segment
+	// bitrate belongs to the reader's goroutine.
 	bitrate bitrateEstimator
 
 	// publisher belongs to the goroutine of uploadQueue.
@@ -35,47 +36,42 @@ type uploader struct {
 func newUploader(publisher *client.Publisher, metrics *metrics, maxSegmentBytes int) *uploader {
 	return &uploader{
 		publisher: publisher, metrics: metrics, maxQueuedBytes: maxQueuedSegmentSizes * int64(maxSegmentBytes),
-		queue: make(chan client.Segment, queueCapacity),
+		queue: make(chan client.Part, queueCapacity),
 	}
 }
 
 // addPart does not block. A full queue is an error.
 func (u *uploader) addPart(part segmenter.Part) error {
-	u.current.Body, u.current.Duration = append(u.current.Body, part.Body...), u.current.Duration+part.Duration
-	if u.current.Discontinuity = u.current.Discontinuity || part.Discontinuity; !part.IsLast {
-		return nil
+	if len(u.queue) == queueCapacity || u.queuedBytes.Add(int64(len(part.Body))) > u.maxQueuedBytes {
+		return fmt.Errorf("%w: %d parts with %d bytes are unsaved", errRateLimit, len(u.queue), u.queuedBytes.Load())
 	}
-	segment, size := u.current, len(u.current.Body)
-	segment.ContentType, segment.CompletedAt = part.ContentType, time.Now()
-	u.current = client.Segment{Body: make([]byte, 0, size+size/8)}
-	if len(u.queue) == queueCapacity || u.queuedBytes.Add(int64(size)) > u.maxQueuedBytes {
-		return fmt.Errorf("%w: %d segments with %d bytes are unsaved", errRateLimit, len(u.queue), u.queuedBytes.Load())
-	}
-	segment.BitrateBps = u.bitrate.addSegment(size, segment.Duration)
-	u.queue <- segment
+	u.queue <- client.Part{IsIndependent: part.IsIndependent, IsLast: part.IsLast, Segment: client.Segment{
+		Body: bytes.Clone(part.Body), Duration: part.Duration, ContentType: part.ContentType, Discontinuity: part.Discontinuity,
+		BitrateBps: u.bitrate.addPart(len(part.Body), part.Duration, part.IsLast), CompletedAt: time.Now(),
+	}}
 	return nil
 }
 
 func (u *uploader) closeQueue() { close(u.queue) }
 
-// uploadQueue returns nil once the closed queue is saved, or the first error that loses a segment.
-func (u *uploader) uploadQueue(ctx context.Context) error {
-	for segment := range u.queue {
-		if err := u.uploadSegment(ctx, segment); err != nil {
-			return err
+// uploadQueue returns nil once the closed queue is saved, or an error once a part is rejected or has been unsaved for
+// client.DefaultMaxBacklog. reportLoss gets the cause of each segment that the cluster has cut short.
+func (u *uploader) uploadQueue(ctx context.Context, reportLoss func(cause error)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	isDropping := false
+	err := u.publisher.PublishParts(ctx, u.queue, func(result client.PartResult) {
+		age, size := time.Since(result.Part.CompletedAt), len(result.Part.Body)
+		switch u.queuedBytes.Add(-int64(size)); {
+		case result.Err == nil:
+			u.metrics.savedBytes.Add(float64(size))
+			u.metrics.saveSeconds.Observe(age.Seconds())
+		case age >= client.DefaultMaxBacklog:
+			cancel(result.Err)
+		case !isDropping && errors.Is(result.Err, client.ErrSegmentDropped):
+			reportLoss(result.Err)
 		}
-	}
-	return nil
-}
-
-func (u *uploader) uploadSegment(ctx context.Context, segment client.Segment) error {
-	ctx, cancel := context.WithDeadline(ctx, segment.CompletedAt.Add(client.DefaultMaxBacklog))
-	defer cancel()
-	if _, err := u.publisher.PublishSegment(ctx, segment); err != nil {
-		return classifyClusterError(err)
-	}
-	u.queuedBytes.Add(-int64(len(segment.Body)))
-	u.metrics.savedBytes.Add(float64(len(segment.Body)))
-	u.metrics.saveSeconds.Observe(time.Since(segment.CompletedAt).Seconds())
-	return nil
+		isDropping = result.Err != nil
+	})
+	return classifyClusterError(err)
 }

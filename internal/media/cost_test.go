@@ -78,10 +78,10 @@ func buildCostlyMPEGTS(t testing.TB, packetCount int) map[string][]byte {
 		return packets
 	}
 	var tables []byte
-	_ = demo.GenerateSegments(func(segment media.Segment) error {
+	_ = demo.GenerateParts(media.JoinParts(func(segment media.Segment) error {
 		tables = segment.Body[:3*188]
 		return io.EOF
-	})
+	}))
 	if len(tables) == 0 {
 		t.Fatal("the demo has no segment")
 	}

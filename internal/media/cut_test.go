@@ -207,10 +207,10 @@ func TestWarningsNameWhatIsNotKeptOrPlayable(t *testing.T) {
 	} {
 		var bodies [][]byte
 		var warnings []string
-		err := media.CutMPEGTS(bytes.NewReader(testCase.input), 2*time.Second, func(segment media.Segment) error {
+		err := media.CutMPEGTS(bytes.NewReader(testCase.input), 2*time.Second, media.JoinParts(func(segment media.Segment) error {
 			bodies = append(bodies, segment.Body)
 			return nil
-		}, func(message string) { warnings = append(warnings, message) })
+		}), func(message string) { warnings = append(warnings, message) })
 		if err != nil || len(warnings) != min(len(expected), 1) || !strings.Contains(strings.Join(warnings, ""), expected) {
 			t.Errorf("warnings = %q, %v; expected %q", warnings, err, expected)
 		}

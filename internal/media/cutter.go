@@ -22,7 +22,7 @@ const (
 
 // cutter distributes transport packets to segments, and keeps each PES packet in one segment.
 type cutter struct {
-	emitSegment   func(Segment) error
+	emitPart      func(Part) error
 	reportWarning func(message string)
 	tables        *programTables
 	tracks        map[uint16]*track
@@ -42,6 +42,7 @@ type cutter struct {
 	changeOffset int
 	hasNewTracks bool
 
+	parts  partCursor // Of the current segment.
 	closed *closedSegment
 }
 
@@ -50,6 +51,7 @@ type closedSegment struct {
 	Segment
 	mapPIDs        []uint16
 	decodePosition int64
+	parts          partCursor
 }
 
 func (c *cutter) addPacket(next packet) error {
@@ -162,18 +164,23 @@ func (c *cutter) addFrame(source *track, started frame) error {
 	for _, other := range c.tracks {
 		other.leadTicks = 0
 	}
+	isFirstFrame := !c.timeline.hasFrame
 	decided, isDue := c.timeline.addFrame(started, context)
 	offset := source.unitOffset
 	if decided.isDiscontinuity {
 		offset = min(offset, c.changeOffset)
 	}
-	if c.changeOffset = noOffset; !isDue {
-		return nil
+	if c.changeOffset = noOffset; isFirstFrame {
+		c.startParts(started)
+	}
+	if !isDue {
+		return c.emitDuePart(source, started)
 	}
 	if err := c.emitClosedSegment(); err != nil {
 		return err
 	}
 	c.closeSegment(offset, decided)
+	c.startParts(started)
 	if started.isKeyframe {
 		c.buffer = append(c.buffer[:source.unitOffset], source.insertParameterSets(c.buffer[source.unitOffset:])...)
 		c.trackEndOffset = len(c.buffer)
@@ -202,7 +209,7 @@ func (c *cutter) closeSegment(offset int, decided cut) {
 	tail := slices.Clone(c.buffer[offset:])
 	c.closed = &closedSegment{
 		Segment: Segment{Body: c.buffer[:offset], Duration: decided.duration, Discontinuity: c.discontinuity},
-		mapPIDs: c.mapPIDs, decodePosition: c.timeline.decodePosition,
+		mapPIDs: c.mapPIDs, decodePosition: c.timeline.decodePosition, parts: c.parts,
 	}
 	c.buffer, c.mapPIDs = c.tables.copyPackets(), c.tables.mapPIDs
 	c.discontinuity, c.hasNewTracks = decided.isDiscontinuity, false
@@ -247,8 +254,8 @@ func (c *cutter) emitClosedSegment() error {
 			source.isInClosedSegment, source.receivedBytes = false, 0
 		}
 	}
-	c.tables.renumberPackets(closed.Body, closed.mapPIDs)
-	return c.emitSegment(closed.Segment)
+	closed.Duration = clampDuration(closed.Duration - closed.parts.duration)
+	return c.emitRest(closed.Segment, closed.parts, closed.mapPIDs, true)
 }
 
 func (c *cutter) finishInput() error {

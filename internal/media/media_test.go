@@ -27,10 +27,10 @@ func encodeMPEGTS(t testing.TB, seconds int, options ...string) []byte {
 
 func cutSegments(input []byte, targetDuration time.Duration) ([]media.Segment, error) {
 	var segments []media.Segment
-	err := media.CutMPEGTS(bytes.NewReader(input), targetDuration, func(segment media.Segment) error {
+	err := media.CutMPEGTS(bytes.NewReader(input), targetDuration, media.JoinParts(func(segment media.Segment) error {
 		segments = append(segments, segment)
 		return nil
-	}, func(string) {})
+	}), func(string) {})
 	return segments, err
 }
 
@@ -138,10 +138,10 @@ func TestMP4IsSplitAndMeasured(t *testing.T) {
 func FuzzMPEGTS(f *testing.F) {
 	f.Add([]byte{0x47})
 	f.Add(slices.Concat(generateStream(1).output[:40*packetSize], generateStream(2).output[:40*packetSize]))
-	_ = demo.GenerateSegments(func(segment media.Segment) error {
+	_ = demo.GenerateParts(media.JoinParts(func(segment media.Segment) error {
 		f.Add(slices.Concat(segment.Body[:4*188], segment.Body[len(segment.Body)-20*188:]))
 		return io.EOF
-	})
+	}))
 	for _, input := range buildCostlyMPEGTS(f, 200) {
 		f.Add(input)
 	}

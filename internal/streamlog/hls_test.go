@@ -238,12 +238,12 @@ func TestLateFileOfAnUnlistedVariantGetsADiscontinuity(t *testing.T) {
 
 // generateBodies returns consecutive MPEG-TS segments of 2 s.
 func generateBodies(count int) (bodies []string) {
-	_ = demo.GenerateSegments(func(segment media.Segment) error {
+	_ = demo.GenerateParts(media.JoinParts(func(segment media.Segment) error {
 		if bodies = append(bodies, string(segment.Body)); len(bodies) == count {
 			return io.EOF
 		}
 		return nil
-	})
+	}))
 	return bodies
 }
 

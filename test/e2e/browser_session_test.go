@@ -28,11 +28,11 @@ import (
 func encodeBrowserSegments(t *testing.T, seconds int, size string, outputArguments ...string) (segments []media.Segment) {
 	t.Helper()
 	file := mediatest.RunFFmpeg(t, nil, append(buildBrowserVideoArguments(seconds, size, outputArguments...), "-f", "mpegts", "-")...)
-	if err := media.CutMPEGTS(bytes.NewReader(file), 2*time.Second, func(segment media.Segment) error {
+	if err := media.CutMPEGTS(bytes.NewReader(file), 2*time.Second, media.JoinParts(func(segment media.Segment) error {
 		segment.Body = bytes.Clone(segment.Body)
 		segments = append(segments, segment)
 		return nil
-	}, func(message string) { t.Log(message) }); err != nil {
+	}), func(message string) { t.Log(message) }); err != nil {
 		t.Fatal(err)
 	}
 	return segments

@@ -65,13 +65,13 @@ func startDemoWithHistory(t *testing.T, c *testcluster.Cluster, stream string, h
 	}
 	peertest.StartService(t, func(ctx context.Context) error {
 		dueAt := time.Now().Add(-time.Duration(historyCount) * demo.SegmentDuration)
-		err := demo.GenerateSegments(func(segment media.Segment) error {
+		err := demo.GenerateParts(media.JoinParts(func(segment media.Segment) error {
 			if dueAt = dueAt.Add(segment.Duration); !timing.SleepFor(ctx, time.Until(dueAt)) {
 				return io.EOF
 			}
 			_, err := publisher.PublishSegment(ctx, client.Segment{Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS})
 			return err
-		})
+		}))
 		if ctx.Err() != nil {
 			err = nil
 		}

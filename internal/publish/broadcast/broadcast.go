@@ -1,7 +1,8 @@
-// Package broadcast publishes a source of MPEG-TS segments in real time.
+// Package broadcast publishes a source of MPEG-TS parts in real time.
 package broadcast
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,41 +15,46 @@ const (
 	// MaxLead is how far the media of a source that is faster than real time, such as a file, may
 	// run ahead. It is the three segments that an HLS player needs to start.
 	MaxLead = 6 * time.Second
-	// queueCapacity holds the 1 s segments that complete during the Publisher's backlog and its slowest
+	// queueCapacity holds the parts that complete during the Publisher's backlog and its slowest
 	// upload. A full queue blocks the source until the Publisher drops the oldest segment.
-	queueCapacity = 61
+	queueCapacity = 160
 	// clockToleranceDivisor lets a live source whose clock is up to 0.1% fast pass without delay.
 	clockToleranceDivisor = 1000
 )
 
-// Source passes segments to emitSegment until its input ends or emitSegment returns an error.
-type Source func(emitSegment func(media.Segment) error) error
+// Source passes parts to emitPart until its input ends or emitPart returns an error.
+type Source func(emitPart func(media.Part) error) error
 
-// Outcome is the result of one upload.
+// Outcome is the result of the parts of one segment.
 type Outcome struct {
-	Segment client.Segment
-	// Number is 0 if the segment was not acknowledged. Err then tells why.
+	Size     int
+	Duration time.Duration
+	// CompletedAt is that of the last part.
+	CompletedAt time.Time
+	// Number is 0 if a part was not acknowledged. Err then tells why.
 	Number uint64
 	Err    error
 }
 
 // PublishSource publishes source until it ends, ctx ends or the cluster rejects an upload
 // permanently, and then ends the broadcast. The end of ctx is not an error. It does not wait for a
-// source that is blocked in a read; such a source ends at its next call of emitSegment.
+// source that is blocked in a read; such a source ends at its next call of emitPart.
 // reportOutcome gets every segment that was due, including those that an early end leaves unsent.
 func PublishSource(ctx context.Context, publisher *client.Publisher, source Source, reportOutcome func(Outcome)) error {
 	sourceContext, cancel := context.WithCancel(ctx)
-	queue := make(chan client.Segment, queueCapacity)
+	queue := make(chan client.Part, queueCapacity)
 	sourceResult := make(chan error, 1)
 	go func() {
 		defer close(queue)
 		sourceResult <- paceSource(sourceContext, source, queue)
 	}()
-	err := publishQueue(ctx, publisher, queue, reportOutcome)
+	outcomes := outcomeBuilder{reportOutcome: reportOutcome}
+	err := publisher.PublishParts(ctx, queue, outcomes.addResult)
 	cancel()
 	for len(queue) > 0 {
-		reportOutcome(Outcome{Segment: <-queue, Err: errors.New("the broadcast ended before its upload")})
+		outcomes.addResult(client.PartResult{Part: <-queue, Err: errors.New("the broadcast ended before its upload")})
 	}
+	outcomes.finishSegment()
 	if ctx.Err() != nil {
 		err = nil
 	} else if err != nil {
@@ -60,17 +66,16 @@ func PublishSource(ctx context.Context, publisher *client.Publisher, source Sour
 	return errors.Join(err, publisher.Close(context.WithoutCancel(ctx)))
 }
 
-func paceSource(ctx context.Context, source Source, queue chan<- client.Segment) error {
+func paceSource(ctx context.Context, source Source, queue chan<- client.Part) error {
 	pacer := NewPacer()
-	return source(func(segment media.Segment) error {
-		if !pacer.WaitUntilDue(ctx, segment.Duration) {
+	return source(func(part media.Part) error {
+		if !pacer.WaitUntilDue(ctx, part.Duration) {
 			return ctx.Err()
 		}
 		select {
-		case queue <- client.Segment{
-			Body: segment.Body, Duration: segment.Duration, ContentType: media.ContentTypeMPEGTS,
-			Discontinuity: segment.Discontinuity, CompletedAt: time.Now(),
-		}:
+		case queue <- client.Part{IsIndependent: part.IsIndependent, IsLast: part.IsLast, Segment: client.Segment{
+			Body: part.Body, Duration: part.Duration, ContentType: media.ContentTypeMPEGTS, Discontinuity: part.Discontinuity, CompletedAt: time.Now(),
+		}}:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -78,20 +83,25 @@ func paceSource(ctx context.Context, source Source, queue chan<- client.Segment)
 	})
 }
 
-func publishQueue(ctx context.Context, publisher *client.Publisher, queue <-chan client.Segment, reportOutcome func(Outcome)) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case segment, isOpen := <-queue:
-			if !isOpen {
-				return nil
-			}
-			number, err := publisher.PublishSegment(ctx, segment)
-			reportOutcome(Outcome{Segment: segment, Number: number, Err: err})
-			if err != nil && !errors.Is(err, client.ErrSegmentDropped) {
-				return err
-			}
-		}
+// outcomeBuilder joins the results of parts.
+type outcomeBuilder struct {
+	current       Outcome
+	reportOutcome func(Outcome)
+}
+
+func (b *outcomeBuilder) addResult(result client.PartResult) {
+	b.current = Outcome{
+		Size: b.current.Size + len(result.Part.Body), Duration: b.current.Duration + result.Part.Duration, CompletedAt: result.Part.CompletedAt,
+		Number: result.Number, Err: cmp.Or(b.current.Err, result.Err),
 	}
+	if result.Part.IsLast {
+		b.finishSegment()
+	}
+}
+
+func (b *outcomeBuilder) finishSegment() {
+	if b.current.Size > 0 {
+		b.reportOutcome(b.current)
+	}
+	b.current = Outcome{}
 }

@@ -37,9 +37,9 @@ func publishFile(t *testing.T, transport *outageTransport, segmentCount int) (sa
 		t.Fatal(err)
 	}
 	startedAt := time.Now()
-	err = PublishSource(t.Context(), publisher, func(emitSegment func(media.Segment) error) error {
+	err = PublishSource(t.Context(), publisher, func(emitPart func(media.Part) error) error {
 		for range segmentCount {
-			if err := emitSegment(media.Segment{Body: []byte{1}, Duration: 2 * time.Second}); err != nil {
+			if err := emitPart(media.Part{Segment: media.Segment{Body: []byte{1}, Duration: 2 * time.Second}, IsLast: true}); err != nil {
 				return err
 			}
 		}
@@ -85,16 +85,16 @@ func TestLiveSourceIsNeverHeld(t *testing.T) {
 		"stall":         {{2, 2}, {12, 2}, {0, 2}, {0, 2}, {0, 2}, {0, 2}, {0, 2}, {2, 2}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			_ = paceSource(t.Context(), func(emitSegment func(media.Segment) error) error {
+			_ = paceSource(t.Context(), func(emitPart func(media.Part) error) error {
 				for index, step := range steps {
 					time.Sleep(step[0] * time.Second)
 					completedAt := time.Now()
-					if err := emitSegment(media.Segment{Duration: step[1] * time.Second}); err != nil || time.Since(completedAt) > 0 {
+					if err := emitPart(media.Part{Segment: media.Segment{Duration: step[1] * time.Second}, IsLast: true}); err != nil || time.Since(completedAt) > 0 {
 						t.Errorf("%s: segment %d is held for %v, %v", name, index, time.Since(completedAt), err)
 					}
 				}
 				return nil
-			}, make(chan client.Segment, len(steps)))
+			}, make(chan client.Part, len(steps)))
 		})
 	}
 }
@@ -106,9 +106,9 @@ func TestInterruptionReportsTheUnsentSegments(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		outcomeCount := 0
-		err := PublishSource(ctx, publisher, func(emitSegment func(media.Segment) error) (err error) {
+		err := PublishSource(ctx, publisher, func(emitPart func(media.Part) error) (err error) {
 			for err == nil {
-				err = emitSegment(media.Segment{Body: []byte{1}, Duration: 2 * time.Second})
+				err = emitPart(media.Part{Segment: media.Segment{Body: []byte{1}, Duration: 2 * time.Second}, IsLast: true})
 			}
 			return err
 		}, func(Outcome) { outcomeCount++ })

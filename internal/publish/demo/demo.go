@@ -24,6 +24,7 @@ const (
 
 	framesPerSecond  = 25
 	framesPerSegment = int(framesPerSecond * SegmentDuration / time.Second)
+	framesPerPart    = uint(framesPerSecond * client.DefaultPartDuration / time.Second)
 	// firstTimestamp keeps the program clock, which precedes the frames, above zero.
 	firstTimestamp = media.ClockRate
 )
@@ -34,12 +35,12 @@ func BroadcastPattern(ctx context.Context, urls []string, stream, key string) er
 	if err != nil {
 		return err
 	}
-	return broadcast.PublishSource(ctx, publisher, GenerateSegments, func(broadcast.Outcome) {})
+	return broadcast.PublishSource(ctx, publisher, GenerateParts, func(broadcast.Outcome) {})
 }
 
-// GenerateSegments is a broadcast.Source of the test pattern. It returns the first error of
-// emitSegment, which sets the pace.
-func GenerateSegments(emitSegment func(media.Segment) error) error {
+// GenerateParts is a broadcast.Source of the test pattern. It returns the first error of
+// emitPart, which sets the pace.
+func GenerateParts(emitPart func(media.Part) error) error {
 	var buffer bytes.Buffer
 	track := &mpegts.Track{Codec: &codecs.H264{}}
 	writer := mpegts.Writer{W: &buffer, Tracks: []*mpegts.Track{track}}
@@ -58,10 +59,15 @@ func GenerateSegments(emitSegment func(media.Segment) error) error {
 			}
 			previous = frame
 			frameIndex++
+			frameCount, isLast := frameNumber%framesPerPart+1, int(frameNumber) == framesPerSegment-1
+			if frameCount < framesPerPart && !isLast {
+				continue
+			}
+			content := media.Segment{Body: bytes.Clone(buffer.Bytes()), Duration: time.Duration(frameCount) * time.Second / framesPerSecond}
+			if err := emitPart(media.Part{Segment: content, IsIndependent: frameNumber < framesPerPart, IsLast: isLast}); err != nil {
+				return err
+			}
+			buffer.Reset()
 		}
-		if err := emitSegment(media.Segment{Body: bytes.Clone(buffer.Bytes()), Duration: SegmentDuration}); err != nil {
-			return err
-		}
-		buffer.Reset()
 	}
 }

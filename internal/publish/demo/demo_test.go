@@ -29,7 +29,7 @@ func TestEncodingIsLossless(t *testing.T) {
 
 func TestSegmentsDecodeAloneWithinTheDeclaredBitrate(t *testing.T) {
 	segmentCount := 0
-	_ = GenerateSegments(func(segment media.Segment) error {
+	_ = GenerateParts(media.JoinParts(func(segment media.Segment) error {
 		if frameCount := len(mediatest.DecodeFrames(t, segment.Body)); frameCount != framesPerSegment {
 			t.Errorf("segment %d has %d frames, expected %d", segmentCount, frameCount, framesPerSegment)
 		}
@@ -40,7 +40,7 @@ func TestSegmentsDecodeAloneWithinTheDeclaredBitrate(t *testing.T) {
 			return io.EOF
 		}
 		return nil
-	})
+	}))
 	if segmentCount != 3 {
 		t.Errorf("%d segments, expected 3", segmentCount)
 	}
