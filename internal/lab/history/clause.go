@@ -12,7 +12,11 @@ type Clause string
 const (
 	ClauseFetchFailed     Clause = "saved/fetch-failed"
 	ClauseFetchUnanswered Clause = "saved/fetch-unanswered"
+	ClausePartLost        Clause = "saved/part-lost"
+	ClausePartWithdrawn   Clause = "saved/part-withdrawn"
 
+	ClausePartConflict    Clause = "one-content/part-conflict"
+	ClauseWholeDiffers    Clause = "one-content/whole-differs"
 	ClauseContentConflict Clause = "one-content/conflict"
 	ClauseWrongDigest     Clause = "one-content/wrong-digest"
 	ClauseRetryRenumbered Clause = "one-content/retry-renumbered"
@@ -22,6 +26,8 @@ const (
 	ClauseMissingDiscontinuity Clause = "order/missing-discontinuity"
 	ClauseSkipped              Clause = "order/skipped"
 	ClauseFalseEnd             Clause = "order/false-end"
+	ClausePartOutOfOrder       Clause = "order/part-out-of-order"
+	ClausePartSkipped          Clause = "order/part-skipped"
 
 	ClauseLate       Clause = "freshness/late"
 	ClauseResumeLate Clause = "freshness/resume-late"

@@ -21,11 +21,20 @@ type Content uint64
 // parameters that generate it, so consecutive segments have consecutive identities and cost no
 // space in a summary. Any other body is identified by 64 bits of its SHA-256.
 func IdentifyContent(body []byte) Content {
-	if spec, isIntact := linksim.ParseBody(body); isIntact {
-		return Content(spec.Series)<<32 | Content(spec.Index)
+	first, _ := linksim.ParseFirstHeader(body)
+	if _, _, hasParts := linksim.SplitPartIndex(first.Index); !hasParts {
+		return IdentifyPart(body)
 	}
+	if content, rest, isIntact := scanParts(body); isIntact && len(rest) == 0 {
+		return content
+	}
+	return hashContent(body)
+}
+
+// hashContent returns a Content that is never that of a part.
+func hashContent(body []byte) Content {
 	digest := sha256.Sum256(body)
-	return Content(binary.BigEndian.Uint64(digest[:]))
+	return Content(binary.BigEndian.Uint64(digest[:])) &^ Content(linksim.ComputePartIndex(0, 0))
 }
 
 // Timing holds the instants of one HTTP exchange at the client.
@@ -82,8 +91,15 @@ type Exchange struct {
 	Server        string  `json:"server,omitzero"`
 	// HasWrongDigest is true if Repr-Digest is not the digest of the body.
 	HasWrongDigest bool `json:"has_wrong_digest,omitzero"`
+	// PartContent identifies the last complete part that the viewer has after a streamed response, whatever its Status.
+	PartContent Content `json:"part_content,omitzero"`
+	// HasWrongPart is true if that response skips, alters or reorders bytes of the segment's parts.
+	HasWrongPart bool `json:"has_wrong_part,omitzero"`
 
 	digestHeader string
+	// isStreamed is true if the response has the header with offset, and mayEndEarly if the request has that parameter.
+	isStreamed, mayEndEarly bool
+	offset                  int
 }
 
 // Upload is one upload request and its response.
@@ -93,6 +109,8 @@ type Upload struct {
 	BroadcastID string  `json:"broadcast_id"`
 	Index       uint64  `json:"index"`
 	Content     Content `json:"content"`
+	// IsInnerPart is true for a part that does not close its segment. The upload of a last part stands for the segment.
+	IsInnerPart bool `json:"is_inner_part,omitzero"`
 	// Status is 0 if no complete response arrived.
 	Status       int    `json:"status"`
 	HasRetryHint bool   `json:"has_retry_hint,omitzero"`
@@ -101,8 +119,11 @@ type Upload struct {
 
 // Fetch is one window fetch, including its redirects and its retries after 503 or no response.
 type Fetch struct {
-	Stream    string    `json:"stream"`
-	Number    uint64    `json:"number"`
+	Stream string `json:"stream"`
+	Number uint64 `json:"number"`
+	// IsPart is true for a fetch of only the part with the index Part.
+	IsPart    bool      `json:"is_part,omitzero"`
+	Part      int       `json:"part,omitzero"`
 	StartedAt time.Time `json:"started_at"`
 	// Status is that of the last response, or 0 if there was none.
 	Status  int     `json:"status"`

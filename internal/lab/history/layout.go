@@ -56,6 +56,8 @@ func (f *Fetch) visitFields(c *tableCodec) {
 	visitChange(c, "number", &f.Number)
 	c.visitTime("at", &f.StartedAt)
 	visitOffset(c, "status", &f.Status, 0)
+	c.visitFlags("fetch flags", &f.IsPart)
+	visitOffset(c, "part", &f.Part, 0)
 }
 
 // visitWithScope requires that v is about the stream of keyScope.

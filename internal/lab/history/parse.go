@@ -36,6 +36,7 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 		exchange.Kind = KindLeave
 	default:
 		exchange.parseLiveQuery(request.URL.RawQuery)
+		exchange.mayEndEarly = strings.Contains("&"+request.URL.RawQuery, "&"+api.QueryOffset+"=")
 	}
 	return exchange, true
 }
@@ -47,6 +48,7 @@ func (e *Exchange) parseHeaders(response *http.Response) {
 		e.Number, e.Gap = parseNumber(header.Get(api.HeaderSegment)), parseGap(header)
 		e.Discontinuity = header.Get(api.HeaderDiscontinuity) == "1"
 		e.Server, e.digestHeader = header.Get(api.HeaderServer), header.Get(api.HeaderDigest)
+		e.isStreamed, e.offset = header[api.HeaderOffset] != nil, int(parseNumber(header.Get(api.HeaderOffset)))
 	case e.Status == http.StatusServiceUnavailable:
 		e.HasRetryHint = hasRetryHint(header)
 	}
@@ -85,9 +87,9 @@ func parseFileNumber(reference string) uint64 {
 // parseUpload describes an upload of segmentBody. response is nil if the exchange failed before the
 // last byte of responseBody. It returns false if request is not an upload.
 func parseUpload(request *http.Request, segmentBody []byte, response *http.Response, responseBody []byte, timing Timing) (Upload, bool) {
-	// {stream}/broadcasts/{broadcast}/segments/{index}
+	// {stream}/broadcasts/{broadcast}/segments/{index}, and for a part /parts/{part}
 	parts := strings.Split(strings.TrimPrefix(request.URL.Path, streamsPathPrefix), "/")
-	if request.Method != http.MethodPut || len(parts) != 5 {
+	if request.Method != http.MethodPut || len(parts) != 5 && len(parts) != 7 {
 		return Upload{}, false
 	}
 	upload := Upload{
@@ -95,7 +97,8 @@ func parseUpload(request *http.Request, segmentBody []byte, response *http.Respo
 		Stream:      strings.ToLower(parts[0]),
 		BroadcastID: parts[2],
 		Index:       parseNumber(parts[4]),
-		Content:     IdentifyContent(segmentBody),
+		Content:     IdentifyPart(segmentBody),
+		IsInnerPart: len(parts) == 7 && request.Header.Get(api.HeaderLastPart) != "true",
 	}
 	if response != nil {
 		upload.Status, upload.HasRetryHint = response.StatusCode, hasRetryHint(response.Header)

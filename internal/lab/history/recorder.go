@@ -43,8 +43,12 @@ func (r *Recorder) RecordUpload(upload Upload) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := uploadID{broadcastHash: uint32(xxh3.HashString(upload.BroadcastID)), index: upload.Index}
+	isAcknowledged := upload.Status == http.StatusOK || upload.Status == http.StatusCreated
+	if _, _, isPart := upload.Content.splitContent(); isPart && isAcknowledged {
+		r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{partContent: upload.Content, partAt: newInstant(upload.FinishedAt)})
+	}
 	switch {
-	case upload.Status == http.StatusOK || upload.Status == http.StatusCreated:
+	case isAcknowledged && !upload.IsInnerPart:
 		r.state.Totals.AcknowledgementCount++
 		r.state.mergeSegment(upload.Stream, upload.Number, segmentRecord{
 			flags:       flagHasContent | flagAcknowledged,
@@ -56,7 +60,9 @@ func (r *Recorder) RecordUpload(upload Upload) {
 		r.state.reportViolation(Violation{Clause: ClauseMissingRetryHint, At: upload.FinishedAt.UTC(), Stream: upload.Stream},
 			"503 for the upload of index %d has no Retry-After", upload.Index)
 	}
-	r.validateSaveTime(upload, id)
+	if !upload.IsInnerPart {
+		r.validateSaveTime(upload, id)
+	}
 }
 
 // RecordEncoding notes when the encoder had the segment that was saved as number.
@@ -72,7 +78,10 @@ func (r *Recorder) RecordFetch(fetch Fetch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.state.Totals.FetchCount++
-	if fetch.Status == http.StatusOK {
+	if fetch.Status == http.StatusOK && fetch.IsPart {
+		r.state.recordPartFetch(fetch)
+		return
+	} else if fetch.Status == http.StatusOK {
 		r.state.mergeSegment(fetch.Stream, fetch.Number, segmentRecord{flags: flagHasContent, content: fetch.Content})
 		return
 	}

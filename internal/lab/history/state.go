@@ -57,6 +57,9 @@ type segmentRecord struct {
 	joinedAt instant
 	// encodedAt is when the encoder had the segment.
 	encodedAt instant
+	// partContent is the highest part that a client has had, or 0. partAt is its earliest acknowledgement or delivery.
+	partContent Content
+	partAt      instant
 	// offlineAt is the earliest 404 for a viewer whose last segment was this one.
 	offlineAt instant
 }
@@ -215,6 +218,7 @@ func (s *state) mergeSegment(name string, number uint64, added segmentRecord) *s
 		stream.segments[number] = record
 	}
 	s.validateOneContent(name, number, record, &added)
+	s.mergeParts(name, number, record, &added)
 	if record.flags&flagHasContent == 0 {
 		record.content = added.content
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // summaryRow is a segmentRecord and its number as integers that change little from row to row.
-type summaryRow [11]int64
+type summaryRow [13]int64
 
 // summary is the wire form of a state. Each column holds the varint differences between
 // consecutive rows, which compress to about 3 bytes per row.
@@ -45,7 +45,7 @@ func newSummaryRow(number uint64, record *segmentRecord) summaryRow {
 	return summaryRow{
 		int64(number), int64(record.flags), int64(record.content), int64(record.upload.broadcastHash), int64(record.upload.index),
 		int64((record.availableAt + unit - 1) / unit), int64(record.newestUntil / unit), int64(witnessID), int64(record.offlineAt),
-		int64(record.encodedAt), int64(record.joinedAt / unit),
+		int64(record.encodedAt), int64(record.joinedAt / unit), int64(record.partContent), int64((record.partAt + unit - 1) / unit),
 	}
 }
 
@@ -61,6 +61,8 @@ func (row summaryRow) toRecord() (number uint64, record segmentRecord) {
 		offlineAt:   instant(row[8]),
 		encodedAt:   instant(row[9]),
 		joinedAt:    instant(row[10] * unit),
+		partContent: Content(row[11]),
+		partAt:      instant(row[12] * unit),
 	}
 }
 

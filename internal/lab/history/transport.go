@@ -33,9 +33,14 @@ func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 		v.recorder.observeBody(response, started.Timing, func(body []byte, timing Timing, isComplete bool) {
 			finished := started
 			finished.Timing = timing
-			finished.parseBody(body, isComplete)
+			if !finished.isStreamed {
+				finished.parseBody(body, isComplete)
+			}
 			v.recorder.mu.Lock() // Viewer.Close sees the exchange either open or recorded.
 			defer v.recorder.mu.Unlock()
+			if finished.isStreamed {
+				v.held.joinResponse(&finished, body, isComplete, response.Trailer)
+			}
 			v.openExchange.CompareAndSwap(&started, nil)
 			v.applyExchange(finished)
 		})

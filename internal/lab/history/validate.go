@@ -34,6 +34,7 @@ func (a *aggregates) validateStream(name string, stream *streamRecord, clockErro
 	validator.validateSaved()
 	validator.validateRetries()
 	validator.validateOrder()
+	validator.validateParts()
 	validator.validateSkips()
 	validator.validateJoins()
 	validator.collectWaits()
@@ -46,6 +47,10 @@ func (v streamValidator) newViolation(clause Clause, number uint64, at instant) 
 // validateSaved checks that no fetch that began inside the window failed.
 func (v streamValidator) validateSaved() {
 	for _, fetch := range v.stream.failedFetches {
+		if fetch.IsPart {
+			v.validatePartFetch(fetch)
+			continue
+		}
 		record := v.stream.segments[fetch.Number]
 		if record == nil || record.availableAt == 0 {
 			continue

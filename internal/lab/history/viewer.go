@@ -27,6 +27,7 @@ type Viewer struct {
 	answeredAt time.Time
 	session    session
 	trace      trace
+	held       heldBytes
 }
 
 // session is the state of a viewer on one stream.
@@ -34,6 +35,8 @@ type session struct {
 	stream string
 	// position is the number of the last delivery, or 0.
 	position uint64
+	// openNumber is the highest number of which the viewer has had parts without the whole.
+	openNumber uint64
 	// receivedNumber is position, or the number before a first body that did not complete.
 	receivedNumber uint64
 	// coveredNumber is the highest number that a delivery, a gap marker or a first body has covered.
@@ -157,6 +160,9 @@ func (v *Viewer) applyExchange(exchange Exchange) {
 	}
 	if exchange.Status == http.StatusServiceUnavailable && !exchange.HasRetryHint {
 		v.recorder.state.reportViolation(v.newViolation(ClauseMissingRetryHint, 0, exchange.FinishedAt), "503 for a viewer has no Retry-After")
+	}
+	if exchange.Kind == KindLive && exchange.Stream == session.stream {
+		v.recordParts(&exchange)
 	}
 	if exchange.Status != http.StatusOK && exchange.SentAt.Before(v.answeredAt) {
 		return // A concurrent attempt has been answered.

@@ -26,6 +26,7 @@ type broadcaster struct {
 	// transport records each upload in the history.
 	transport    http.RoundTripper
 	requestCount atomic.Int64
+	partAttempts attemptCounter
 }
 
 func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *fetcher) {
@@ -90,6 +91,20 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, series ui
 		w.meter.recordError("create publisher", err)
 		return
 	}
+	if w.plan.Access.Parts {
+		b.publishParts(ctx, publisher, series)
+	} else {
+		b.publishWholeSegments(ctx, publisher, series)
+	}
+	if ctx.Err() == nil && w.clock.SleepUntil(ctx, b.stream.EndAt) {
+		if err := publisher.Close(ctx); err != nil && ctx.Err() == nil {
+			w.meter.recordError("end broadcast", err)
+		}
+	}
+}
+
+func (b *broadcaster) publishWholeSegments(ctx context.Context, publisher *client.Publisher, series uint32) {
+	w := b.worker
 	fullBytes := b.stream.GetSegmentBytes()
 	body := linksim.BodySpec{Series: series, Bytes: int(w.plan.ShrinkSize(fullBytes)), FullBytes: int(fullBytes)}
 	for at := w.plan.ComputeEncodingTime(series, 0); at < b.stream.EndAt; at = w.plan.ComputeEncodingTime(series, body.Index) {
@@ -98,11 +113,6 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, series ui
 		}
 		b.publishSegment(ctx, publisher, at, body)
 		body.Index++
-	}
-	if w.clock.SleepUntil(ctx, b.stream.EndAt) {
-		if err := publisher.Close(ctx); err != nil && ctx.Err() == nil {
-			w.meter.recordError("end broadcast", err)
-		}
 	}
 }
 
@@ -116,18 +126,29 @@ func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publ
 	if err != nil && ctx.Err() != nil {
 		return
 	}
+	if b.recordOutcome(startedAt, body, b.requestCount.Load() > 1, err); err == nil {
+		b.recordSegment(number, completedAt)
+	}
+}
+
+// recordSegment follows the acknowledgement that makes number whole.
+func (b *broadcaster) recordSegment(number uint64, completedAt time.Duration) {
+	b.worker.recorder.RecordEncoding(b.stream.Name, number, b.worker.clock.ConvertToTime(completedAt))
+	b.fetcher.scheduleFetches(b.index, number)
+}
+
+// recordOutcome measures the upload of a segment or a part that has just ended.
+func (b *broadcaster) recordOutcome(startedAt time.Duration, body linksim.BodySpec, wasRetried bool, err error) {
+	w := b.worker
 	now := w.clock.GetElapsed()
 	upload := measuredUpload{startedAt: startedAt, latency: now - startedAt, outageEvent: workload.None}
 	upload.transferTime = time.Duration(body.FullBytes) * 8 * time.Second / linksim.ReferenceRateBps
-	if b.requestCount.Load() > 1 {
+	if wasRetried {
 		upload.outageEvent = findRecentOutage(w.scenario, min(now, startedAt+workload.SegmentDuration))
 	}
 	if err != nil {
 		w.meter.recordError("publish", err)
 		upload.latency = workload.Never
-	} else {
-		w.recorder.RecordEncoding(b.stream.Name, number, w.clock.ConvertToTime(completedAt))
-		b.fetcher.scheduleFetches(b.index, number)
 	}
 	w.meter.recordUpload(upload)
 }
@@ -135,6 +156,7 @@ func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publ
 // RoundTrip counts the attempts of the upload in progress.
 func (b *broadcaster) RoundTrip(request *http.Request) (*http.Response, error) {
 	b.requestCount.Add(1)
+	b.partAttempts.addRequest(request.URL.Path)
 	response, err := b.transport.RoundTrip(request)
 	b.worker.meter.recordExchange(request, response)
 	return response, err

@@ -42,7 +42,11 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 	scheduleFetch := func(at time.Duration) {
 		w.clients.Go(func() {
 			if at < w.plan.GetEndTime() && w.clock.SleepUntil(f.ctx, at) {
-				f.fetchSegment(w.scenario.Streams[stream].Name, number)
+				fetch := history.Fetch{Stream: w.scenario.Streams[stream].Name, Number: number}
+				if f.fetchSegment(fetch); w.plan.Access.Parts {
+					fetch.IsPart, fetch.Part = true, rand.N(linksim.PartsPerSegment)
+					f.fetchSegment(fetch)
+				}
 			}
 		})
 	}
@@ -55,20 +59,36 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 	}
 }
 
+// schedulePartFetches fetches each part of a segment that its broadcaster could not complete, once the cluster has recovered.
+func (f *fetcher) schedulePartFetches(stream int, number uint64) {
+	w := f.worker
+	at := min(w.clock.GetElapsed()+FetchRetryTime, w.scenario.Duration)
+	for part := range linksim.PartsPerSegment {
+		w.clients.Go(func() {
+			if w.clock.SleepUntil(f.ctx, at) {
+				f.fetchSegment(history.Fetch{Stream: w.scenario.Streams[stream].Name, Number: number, IsPart: true, Part: part})
+			}
+		})
+	}
+}
+
 // fetchSegment asks a directory node of a random region, and one of the next region after each failure.
-func (f *fetcher) fetchSegment(stream string, number uint64) {
+func (f *fetcher) fetchSegment(fetch history.Fetch) {
 	w := f.worker
 	region := rand.N(len(w.scenario.Regions))
 	connection := wire.NewTransport(w.newDialer(region, linksim.ReferenceRateBps))
 	defer connection.Close()
 	httpClient := &http.Client{Transport: connection}
-	fetch := history.Fetch{Stream: stream, Number: number, StartedAt: w.clock.GetTime()}
+	path, identifyBody := fmt.Sprintf("/v1/streams/%s/segments/%d", fetch.Stream, fetch.Number), history.IdentifyContent
+	if fetch.StartedAt = w.clock.GetTime(); fetch.IsPart {
+		path, identifyBody = fmt.Sprintf("%s/parts/%d", path, fetch.Part), history.IdentifyPart
+	}
 	deadline := w.clock.GetElapsed() + FetchRetryTime
 	for attempt := 0; ; attempt++ {
 		directoryURL := w.directories.GetURLs((region+attempt)%len(w.scenario.Regions), rand.Int())[0]
-		status, body, err := f.requestSegment(httpClient, fmt.Sprintf("%s/v1/streams/%s/segments/%d", directoryURL, stream, number))
+		status, body, err := f.requestSegment(httpClient, directoryURL+path)
 		if fetch.Status = status; err == nil {
-			fetch.Content = history.IdentifyContent(body)
+			fetch.Content = identifyBody(body)
 			break
 		}
 		w.meter.recordRetry("fetch", err)

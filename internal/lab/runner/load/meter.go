@@ -182,7 +182,7 @@ func (m *meter) recordDelivery(delivery measuredDelivery) {
 	if delivery.lagWeight > 0 {
 		measurements.SavedToDelivered.RecordDuration(delivery.lag, delivery.lagWeight)
 	}
-	if delivery.encoderLag > 0 {
+	if delivery.encoderLag > 0 && !m.plan.Access.Parts { // recordPart replaces it.
 		measurements.EncodedToDelivered.RecordDuration(delivery.encoderLag, 1)
 	}
 	if delivery.isSlow {

@@ -52,6 +52,7 @@ type viewerSession struct {
 	isMoving bool
 	// displacingEvent is the index of the fault that took the viewer's server, or workload.None.
 	displacingEvent int
+	parts           partProgress
 }
 
 func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
@@ -84,6 +85,9 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), FollowRaids: session.announcedRaid != nil,
 		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
 		ExactJoins: w.plan.Access.ExactJoins,
+	}
+	if w.plan.Access.Parts && !isHLS {
+		options.OnPart = session.observePart
 	}
 	// The initial viewers join at directory nodes. At servers, their ramp would be a raid on every stream.
 	if w.plan.Access.EntersAtServers() && schedule.Origin != workload.OriginInitial {
@@ -221,8 +225,9 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
 	// The segments that existed when the viewer arrived say nothing about the cluster's lag.
-	if body, isSynthetic := linksim.ParseBodyHeader(delivery.Body); isSynthetic && !s.isJoining && !s.schedule.Slow {
-		if encodedAt := w.plan.ComputeEncodingTime(body.Series, body.Index); encodedAt > s.join.ArrivedAt {
+	if body, isSynthetic := linksim.ParseFirstHeader(delivery.Body); isSynthetic && !s.isJoining && !s.schedule.Slow {
+		segmentIndex, _, _ := linksim.SplitPartIndex(body.Index)
+		if encodedAt := w.plan.ComputeEncodingTime(body.Series, segmentIndex); encodedAt > s.join.ArrivedAt {
 			measured.encoderLag = now - encodedAt
 		}
 	}
