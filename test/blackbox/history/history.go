@@ -173,6 +173,7 @@ type History struct {
 	MaxTimerDelay time.Duration `json:"max_timer_delay"`
 	Faults        []Fault       `json:"faults"`
 	Exchanges     []*Exchange   `json:"exchanges"`
+	PartEvents    []*PartEvent  `json:"part_events,omitempty"`
 	// ServerSlotCount is a server's capacity divided by the bitrate; 0 if it is unknown.
 	ServerSlotCount int `json:"server_slot_count,omitempty"`
 	// ControlStream, if set, has the encoder schedule of all other streams, and only fast viewers.

@@ -35,6 +35,8 @@ type Options struct {
 	// HasControlStream replaces the load with two streams that have the same encoder schedule and
 	// ViewerCount fast viewers each. The second has no adversaries.
 	HasControlStream bool
+	// HasParts adds streams that are published and watched in parts.
+	HasParts bool
 	// Links is nil if no viewer's link can be limited.
 	Links *deployment.Links
 }
@@ -42,9 +44,12 @@ type Options struct {
 // Load is one run of all clients against a cluster.
 type Load struct {
 	recorder
-	options  Options
-	streams  []*stream
-	nodeURLs []string // Servers and directories.
+	options Options
+	streams []*stream
+	// partStreams have their own clients, whose outcomes are in parts.
+	partStreams []*stream
+	parts       partRecorder
+	nodeURLs    []string // Servers and directories.
 	// transport is shared by broadcasters and fetches; each viewer has its own.
 	transport *http.Transport
 	// clients joins the goroutines that end with the run, and requests those that complete one request.
@@ -74,13 +79,16 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 			{profile: "control", segmentDuration: 2 * time.Second, stallIndex: 4},
 		}
 	}
+	if options.HasParts {
+		load.partStreams = []*stream{{profile: "parts", segmentDuration: 2 * time.Second}, {profile: "long-parts", segmentDuration: 8 * time.Second}}
+	}
 	if options.EntersAtServers {
 		if err := load.refreshEntryLists(ctx); err != nil {
 			return nil, err
 		}
 	}
 	suffix := "-" + strconv.FormatInt(time.Now().Unix(), 36)
-	for index, stream := range load.streams {
+	for index, stream := range slices.Concat(load.streams, load.partStreams) {
 		stream.name, stream.usesGoClient = stream.profile+suffix, (options.Seed+uint64(index))%2 == 1
 		stream.interceptions = make(chan *InterceptedUpload)
 		var err error
@@ -94,14 +102,16 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 // ListAllStreams returns the names of the streams.
 func (l *Load) ListAllStreams() []string { return l.listStreams(func(*stream) bool { return true }) }
 
-// ListContinuousStreams returns the names of the streams that broadcast for the whole run.
+// ListContinuousStreams returns the names of the streams that broadcast for the whole run: only those with parts, if there are any.
 func (l *Load) ListContinuousStreams() []string {
-	return l.listStreams(func(stream *stream) bool { return stream.broadcastLength == 0 })
+	return l.listStreams(func(stream *stream) bool {
+		return stream.broadcastLength == 0 && l.options.HasParts == slices.Contains(l.partStreams, stream)
+	})
 }
 
 func (l *Load) listStreams(isSelected func(*stream) bool) []string {
 	var names []string
-	for _, stream := range l.streams {
+	for _, stream := range slices.Concat(l.streams, l.partStreams) {
 		if isSelected(stream) {
 			names = append(names, stream.name)
 		}
@@ -136,11 +146,15 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 		l.startAudience(loadContext)
 	}
 	l.startAdversaries(loadContext)
+	for _, stream := range l.partStreams {
+		l.startPartClients(loadContext, stream)
+	}
 	record.MaxTimerDelay = measureTimerDelay(loadContext)
 	l.clients.Wait()
 	l.requests.Wait()
 	l.fetchWindows(ctx)
-	record.Exchanges = l.listExchanges()
+	l.fetchParts(ctx)
+	record.Exchanges, record.PartEvents = l.listExchanges(), l.parts.events
 	return record
 }
 

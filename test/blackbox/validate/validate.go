@@ -56,6 +56,7 @@ func ValidateHistory(record *history.History) *Report {
 	v.validateResponses()
 	v.validateIsolation()
 	v.validateTakedowns()
+	v.validateParts()
 	for _, calls := range v.groupByClient(history.KindPublishCall) {
 		v.validatePublishCalls(calls)
 		v.validateLossMarkers(calls)

@@ -1,0 +1,122 @@
+package validate
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+type partID struct {
+	stream string
+	number uint64
+	part   int
+}
+
+// partValidator checks the promises of parts.
+type partValidator struct {
+	*validator
+	saves map[streamDigest]*history.PartEvent
+	// firstEvents has the first acknowledgement, receipt or fetch of each part.
+	firstEvents map[partID]*history.PartEvent
+}
+
+func (v *validator) validateParts() {
+	p := partValidator{v, map[streamDigest]*history.PartEvent{}, map[partID]*history.PartEvent{}}
+	slices.SortStableFunc(v.PartEvents, func(a, b *history.PartEvent) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
+	for _, e := range v.PartEvents {
+		if e.Kind == history.KindPartSave {
+			p.saves[streamDigest{e.Stream, e.Digest}] = e
+			v.checkExcusable(e.Error == "" || e.Canceled, v.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt), "parts/upload-dropped", &e.Exchange, "part %d of index %d", e.Part, e.Index)
+		}
+	}
+	p.validateContent()
+	receipts := map[string][]*history.PartEvent{}
+	for _, e := range v.PartEvents {
+		switch e.Kind {
+		case history.KindPartFetch:
+			p.validateFetch(e)
+		case history.KindWholeSegment:
+			p.validateWhole(e)
+			fallthrough
+		case history.KindPartReceipt:
+			receipts[e.Client] = append(receipts[e.Client], e)
+		}
+	}
+	for _, events := range receipts {
+		p.validateReceipts(events)
+	}
+}
+
+// validateContent checks that parts and uploads correspond one to one, and that a segment has the parts of one upload in order.
+func (p partValidator) validateContent() {
+	ids := map[streamDigest]partID{}
+	for _, e := range p.PartEvents {
+		if e.Kind == history.KindWholeSegment || e.Number == 0 || e.Digest == "" {
+			continue
+		}
+		id, content := partID{e.Stream, e.Number, e.Part}, streamDigest{e.Stream, e.Digest}
+		p.firstEvents[id], ids[content] = cmp.Or(p.firstEvents[id], e), cmp.Or(ids[content], id)
+		p.checkCondition(p.firstEvents[id].Digest == e.Digest, "parts/conflict", &e.Exchange, "part %d of number %d has two digests", e.Part, e.Number)
+		p.checkCondition(ids[content] == id, "parts/renumbered", &e.Exchange, "the same bytes are %v and %v", ids[content], id)
+		save, first := p.saves[content], p.findSave(partID{e.Stream, e.Number, 0})
+		p.checkCondition(save != nil && save.Part == e.Part && (first == nil || first.Index == save.Index), "parts/wrong-upload", &e.Exchange,
+			"part %d of number %d is not that part of its segment's upload", e.Part, e.Number)
+	}
+}
+
+func (p partValidator) findSave(id partID) *history.PartEvent {
+	if first := p.firstEvents[id]; first != nil {
+		return p.saves[streamDigest{id.stream, first.Digest}]
+	}
+	return nil
+}
+
+// validateFetch checks that a part was durable when a client first had it.
+func (p partValidator) validateFetch(e *history.PartEvent) {
+	first := p.firstEvents[partID{e.Stream, e.Number, e.Part}]
+	if first == nil || first != e && (e.StartedAt < first.FinishedAt || e.FinishedAt > first.FinishedAt+windowDuration) {
+		return
+	}
+	isUnanswered := !e.HasStatus(http.StatusNotFound, http.StatusGone)
+	p.checkExcusable(e.HasStatus(http.StatusOK), isUnanswered && p.hasOutage(e.Stream, e.StartedAt, e.FinishedAt), "parts/lost", &e.Exchange,
+		"a client had part %d of number %d at %v", e.Part, e.Number, first.FinishedAt)
+}
+
+func (p partValidator) validateWhole(e *history.PartEvent) {
+	isEqual := len(e.PartDigests) > 0 && len(e.HeaderDefects) == 0
+	for part, digest := range e.PartDigests {
+		known, save := p.firstEvents[partID{e.Stream, e.Number, part}], p.saves[streamDigest{e.Stream, digest}]
+		isEqual = isEqual && (known == nil || known.Digest == digest) && save != nil && save.Part == part
+	}
+	p.checkCondition(isEqual, "parts/whole-differs", &e.Exchange, "number %d is not the concatenation of its parts %v", e.Number, e.HeaderDefects)
+	p.checkCondition(p.firstEvents[partID{e.Stream, e.Number, len(e.PartDigests)}] == nil, "parts/withdrawn", &e.Exchange,
+		"number %d ends after %d parts, but a client has had the next", e.Number, len(e.PartDigests))
+}
+
+// validateReceipts checks the order and the markers of one viewer's parts.
+func (p partValidator) validateReceipts(events []*history.PartEvent) {
+	var previous *history.PartEvent
+	var wholeNumber uint64
+	for _, e := range events {
+		if e.Kind == history.KindWholeSegment {
+			wholeNumber = e.Number
+			continue
+		}
+		isInOrder := e.Part == 0 && (previous == nil || e.Number > previous.Number) || previous != nil && e.Number == previous.Number && e.Part == previous.Part+1
+		p.checkCondition(isInOrder, "parts/out-of-order", &e.Exchange, "part %d of number %d does not follow the viewer's previous one", e.Part, e.Number)
+		if isInOrder && e.Part == 0 && wholeNumber != 0 {
+			expectedGap := ""
+			if e.Number > wholeNumber+1 {
+				expectedGap = fmt.Sprintf("%d-%d", wholeNumber+1, e.Number-1)
+			}
+			before, after := p.saves[streamDigest{e.Stream, previous.Digest}], p.saves[streamDigest{e.Stream, e.Digest}]
+			isContinuous := expectedGap == "" && (before == nil || after == nil || before.IsLast && after.Index == before.Index+1)
+			p.checkCondition(e.Gap == expectedGap && (isContinuous || e.Discontinuity), "parts/unmarked-skip", &e.Exchange,
+				"number %d follows part %d of number %d with gap %q and discontinuity %t", e.Number, previous.Part, previous.Number, e.Gap, e.Discontinuity)
+		}
+		previous = e
+	}
+}

@@ -1,0 +1,97 @@
+package validate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+// partFixture has three segments of two parts. Each is saved, received by one viewer and fetched.
+type partFixture struct {
+	fixture
+	// The keys are 10*number+part, or the number of a whole segment.
+	saves, receipts, partFetches, wholes map[int]*history.PartEvent
+}
+
+func newPartFixture() *partFixture {
+	type events = map[int]*history.PartEvent
+	f := &partFixture{saves: events{}, receipts: events{}, partFetches: events{}, wholes: events{}}
+	for number := 1; number <= 3; number++ {
+		for part := range 2 {
+			key, at := 10*number+part, float64(2*number+part)
+			f.saves[key] = f.addEvent(history.KindPartSave, "encoder", number, part, at)
+			f.receipts[key] = f.addEvent(history.KindPartReceipt, "viewer", number, part, at+0.1)
+			f.partFetches[key] = f.addEvent(history.KindPartFetch, "fetch", number, part, 30)
+		}
+		f.wholes[number] = f.addEvent(history.KindWholeSegment, "viewer", number, 0, float64(2*number)+1.2)
+		f.wholes[number].PartDigests = []string{f.saves[10*number].Digest, f.saves[10*number+1].Digest}
+	}
+	return f
+}
+
+func (f *partFixture) addEvent(kind history.Kind, client string, number, part int, finishedAt float64) *history.PartEvent {
+	e := &history.PartEvent{Part: part, IsLast: part == 1, Exchange: history.Exchange{
+		Kind: kind, Client: client, Stream: "show", Status: 200, Number: uint64(number), Index: uint64(number), Digest: fmt.Sprint("digest-", number, "-", part),
+	}}
+	moveExchange(&e.Exchange, finishedAt)
+	f.PartEvents = append(f.PartEvents, e)
+	return e
+}
+
+func (f *partFixture) removeEvents(removed ...*history.PartEvent) {
+	f.PartEvents = slices.DeleteFunc(f.PartEvents, func(e *history.PartEvent) bool { return slices.Contains(removed, e) })
+}
+
+// abandonSegment makes segment 2 end after its first part, in a restart of the cluster.
+func (f *partFixture) abandonSegment() {
+	f.removeEvents(f.receipts[21], f.partFetches[21], f.wholes[2])
+	f.saves[21].Number, f.saves[21].Error = 0, "dropped"
+	f.receipts[30].Gap, f.receipts[30].Discontinuity = "2-2", true
+	f.addFault(history.ScopeCluster, "server-1", 4.5, 5.5)
+}
+
+// closeSegmentEarly makes segment 2 whole with only its first part.
+func (f *partFixture) closeSegmentEarly() {
+	f.abandonSegment()
+	f.PartEvents, f.wholes[2].PartDigests, f.receipts[30].Gap = append(f.PartEvents, f.wholes[2]), f.wholes[2].PartDigests[:1], ""
+}
+
+func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		check          string
+		plantViolation func(f *partFixture)
+	}{
+		"none":                 {"", func(*partFixture) {}},
+		"abandoned segment":    {"", (*partFixture).abandonSegment},
+		"segment closed early": {"", (*partFixture).closeSegmentEarly},
+		"drop without a fault": {"parts/upload-dropped", func(f *partFixture) { f.abandonSegment(); f.Faults = nil }},
+		"delivered before it was durable": {"parts/lost", func(f *partFixture) {
+			f.abandonSegment()
+			f.saves[20].Number, f.partFetches[20].Status, f.partFetches[20].Digest = 0, 410, ""
+		}},
+		"unanswered fetch":   {"parts/lost", func(f *partFixture) { f.partFetches[20].Status, f.partFetches[20].Digest = 503, "" }},
+		"two contents":       {"parts/conflict", func(f *partFixture) { f.partFetches[21].Digest = "digest-3-1" }},
+		"two numbers":        {"parts/renumbered", func(f *partFixture) { f.addEvent(history.KindPartFetch, "fetch", 3, 0, 31).Number = 4 }},
+		"never uploaded":     {"parts/wrong-upload", func(f *partFixture) { f.removeEvents(f.saves[31], f.wholes[3]) }},
+		"two uploads":        {"parts/wrong-upload", func(f *partFixture) { f.saves[31].Index = 9 }},
+		"reordered whole":    {"parts/whole-differs", func(f *partFixture) { slices.Reverse(f.wholes[2].PartDigests) }},
+		"wrong digest":       {"parts/whole-differs", func(f *partFixture) { f.wholes[2].HeaderDefects = []string{"wrong Repr-Digest"} }},
+		"short whole":        {"parts/withdrawn", func(f *partFixture) { f.wholes[2].PartDigests = f.wholes[2].PartDigests[:1] }},
+		"missing first part": {"parts/out-of-order", func(f *partFixture) { f.removeEvents(f.receipts[20]) }},
+		"repeated part":      {"parts/out-of-order", func(f *partFixture) { f.addEvent(history.KindPartReceipt, "viewer", 2, 0, 4.5) }},
+		"no gap":             {"parts/unmarked-skip", func(f *partFixture) { f.abandonSegment(); f.receipts[30].Gap = "" }},
+		"no discontinuity":   {"parts/unmarked-skip", func(f *partFixture) { f.closeSegmentEarly(); f.receipts[30].Discontinuity = false }},
+	} {
+		f, failedChecks := newPartFixture(), map[string]bool{}
+		testCase.plantViolation(f)
+		for _, finding := range ValidateHistory(&f.History).Findings {
+			failedChecks[finding.Check] = true
+		}
+		if testCase.check == "" && len(failedChecks) > 0 || testCase.check != "" && !failedChecks[testCase.check] {
+			t.Errorf("%s: failed checks = %v, expected %q", name, slices.Sorted(maps.Keys(failedChecks)), testCase.check)
+		}
+	}
+}
