@@ -1,6 +1,10 @@
 package ingress
 
-import "time"
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+)
 
 const (
 	// bitrateWindow is the media time over which the bitrate is averaged. It is the buffer of a player.
@@ -9,6 +13,8 @@ const (
 	bitrateMargin = 1.1
 	// bitrateStep is the least factor of a rise, each of which is a write to etcd.
 	bitrateStep = 1.2
+	// interimStep is the least factor of a rise inside a segment.
+	interimStep = 2
 )
 
 // bitrateEstimator derives the bitrate that servers reserve for each viewer. It never falls.
@@ -19,6 +25,8 @@ type bitrateEstimator struct {
 	// openBytes and openDuration describe the parts of the current segment.
 	openBytes    int
 	openDuration time.Duration
+	// interimBps is the highest bitrate that was declared inside a segment.
+	interimBps int64
 }
 
 // declareBitrate also fills an empty window, so that an encoder's initial burst does not raise the estimate.
@@ -30,15 +38,15 @@ func (e *bitrateEstimator) declareBitrate(bitrateBps int64) {
 }
 
 // addPart returns the bitrate to declare with that part. The estimate changes only with a whole segment, because a
-// keyframe's part is far above the mean. Until there is one, the result is a lower bound.
+// keyframe's part is far above the mean. Inside a segment the result rises only as far as the cluster's rate limit needs.
 func (e *bitrateEstimator) addPart(size int, duration time.Duration, isLast bool) int64 {
 	if e.openBytes, e.openDuration = e.openBytes+size, e.openDuration+duration; isLast {
 		e.addSegment(e.openBytes, e.openDuration)
 		e.openBytes, e.openDuration = 0, 0
-	} else if e.reservedBps == 0 && e.openBytes == size {
-		return int64(float64(8*size)/bitrateWindow.Seconds()) + 1
+	} else if meanBps := int64(float64(8*e.openBytes) / max(e.openDuration, timeouts.SegmentDuration).Seconds()); meanBps > interimStep*max(e.reservedBps, e.interimBps) {
+		e.interimBps = meanBps
 	}
-	return e.reservedBps
+	return max(e.reservedBps, e.interimBps)
 }
 
 // addSegment returns the bitrate to declare with that segment.

@@ -152,3 +152,16 @@ func TestBitrateFollowsMetadataAndRisesWithTheInput(t *testing.T) {
 		t.Errorf("bitrate after 8 s at 4 Mbit/s = %d, expected 110%% of that", actual)
 	}
 }
+
+func TestUndeclaredBitrateStaysNearTheRateOfItsParts(t *testing.T) {
+	const rateBps, partSize = 4e6, 250e3
+	for _, partCount := range []int{4, 16} {
+		var estimator bitrateEstimator
+		for index := range partCount {
+			actual := estimator.addPart(partSize, 500*time.Millisecond, index == partCount-1)
+			if actual < rateBps/4 || index >= 2 && actual < rateBps/2 || actual > rateBps*bitrateMargin {
+				t.Errorf("bitrate with part %d of %d = %d, expected it near %v", index, partCount, actual, rateBps)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -109,10 +110,16 @@ func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 	}
 	checkRejections := func(stream ingressStream, isExpected bool) {
 		stream.t.Helper()
-		health, err := c.Admin.GetStreamHealth(t.Context(), stream.name)
-		if requireNoError(stream.t, err); (health.LastRejection != nil) != isExpected {
-			stream.t.Errorf("last rejection = %+v, expected one: %t", health.LastRejection, isExpected)
-		}
+		// An SRT encoder gives up before the ingress has stopped waiting for the stream. A rejection never disappears.
+		testwait.WaitUntil(stream.t, progressTimeout, func() error {
+			health, err := c.Admin.GetStreamHealth(t.Context(), stream.name)
+			if requireNoError(stream.t, err); health.LastRejection != nil && !isExpected {
+				stream.t.Errorf("last rejection = %+v, expected none", health.LastRejection)
+			} else if health.LastRejection == nil && isExpected {
+				return errors.New("the stream has no rejection")
+			}
+			return nil
+		})
 	}
 	tests := make(map[string]func(*testing.T, ingressStream))
 	for protocol, baseURLs := range map[string][]string{"rtmp": c.RTMPURLs, "srt": c.SRTURLs} {

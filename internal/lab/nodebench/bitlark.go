@@ -51,6 +51,9 @@ func (t *trial) runBitlark(ctx context.Context) error {
 			return err
 		}
 		t.PathFormat = "/v1/streams/%s/live"
+		if t.hasParts {
+			t.PathFormat += "?parts=1"
+		}
 		delay := registrationDelay
 		if t.Protocol == load.ProtocolHLS {
 			// The entry playlist waits for a broadcast's third segment.
@@ -88,20 +91,23 @@ func (t *trial) startBroadcasts(ctx context.Context, manifest devcluster.Manifes
 				URLs: started.urls, Stream: load.FormatStreamName(index), BitrateBps: t.computeBitrateBps(), Transport: transport,
 			}
 			time.Sleep(segmentDuration * time.Duration(offset) / time.Duration(min(started.count, maxStartsPerSegment)))
-			stop(publishStream(ctx, admin, options, load.NewBody(index, t.SegmentBytes), reportSaved))
+			stop(t.publishStream(ctx, admin, options, load.NewBody(index, t.SegmentBytes), reportSaved))
 		})
 	}
 	firstSegments.Wait()
 	return context.Cause(ctx)
 }
 
-func publishStream(ctx context.Context, admin *client.Admin, options client.PublisherOptions, body []byte, reportSaved func()) (err error) {
+func (t *trial) publishStream(ctx context.Context, admin *client.Admin, options client.PublisherOptions, body []byte, reportSaved func()) (err error) {
 	if options.Key, err = admin.RotateKey(ctx, options.Stream); err != nil {
 		return err
 	}
 	publisher, err := client.NewPublisher(options)
 	if err != nil {
 		return err
+	}
+	if t.hasParts {
+		return publishParts(ctx, publisher, body, reportSaved)
 	}
 	ticker := time.NewTicker(segmentDuration)
 	defer ticker.Stop()

@@ -23,6 +23,8 @@ type scenario struct {
 	burstPackets int
 	// isMix gives Bitlark the saves and copies of runMix.
 	isMix bool
+	// hasParts makes Bitlark's broadcasts and viewers use parts.
+	hasParts bool
 	load.Spec
 }
 
@@ -52,6 +54,10 @@ func listScenarios() []scenario {
 			addScenario(variant.name, variant.coreCount, variant.spec)
 			addScenario(variant.name+"-hls", variant.coreCount, hls)
 			addScenario(variant.name+"-tail", variant.coreCount, tail)
+			if tail.Interval > 0 {
+				scenarios = append(scenarios, scenarios[len(scenarios)-1])
+				scenarios[len(scenarios)-1].name, scenarios[len(scenarios)-1].hasParts = variant.name+"-tail-parts", true
+			}
 		}
 	}
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})

@@ -52,7 +52,7 @@ func (c *client) buildJoinURL() *url.URL {
 		return c.target
 	}
 	joinURL := *c.target
-	joinURL.RawQuery = api.QueryToken + "=" + c.run.signer.SignToken(token.Claims{
+	joinURL.RawQuery = strings.TrimPrefix(joinURL.RawQuery+"&", "&") + api.QueryToken + "=" + c.run.signer.SignToken(token.Claims{
 		ViewerID: rand.Uint64() | 1, Stream: FormatStreamName(c.streamIndex), Server: c.run.spec.ServerID, ExpiresAt: time.Now().Add(token.Lifetime),
 	})
 	return &joinURL

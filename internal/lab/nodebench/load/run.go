@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,7 +86,8 @@ func (r *run) connectClients(ctx context.Context) ([]*client, error) {
 			if r.spec.StreamIndexes != nil {
 				streamIndex = r.spec.StreamIndexes[index]
 			}
-			target := &url.URL{Host: r.spec.Address, Path: fmt.Sprintf(r.spec.PathFormat, FormatStreamName(streamIndex))}
+			target := &url.URL{Host: r.spec.Address}
+			target.Path, target.RawQuery, _ = strings.Cut(fmt.Sprintf(r.spec.PathFormat, FormatStreamName(streamIndex)), "?")
 			clients[index] = &client{connection: connected, run: r, streamIndex: streamIndex, target: target}
 			return err
 		})
