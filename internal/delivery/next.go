@@ -117,9 +117,9 @@ func (p *poll) deferResponse(writer http.ResponseWriter, holdDeadline time.Time)
 	return now.Before(p.deferredUntil)
 }
 
-// hasFirstPriority is also true on a new slot without a measurement, whose link may be unable to make up for a wait.
+// hasFirstPriority is also true on a new slot. Its viewer has lost time, and its link may be unable to make up for a wait.
 func (p *poll) hasFirstPriority() bool {
-	return p.isFirst || p.estimate.Size == 0 && p.history.GetHighestNumber() == 0
+	return p.isFirst || p.history.GetHighestNumber() == 0
 }
 
 // canWaitForGrant reports whether the next segment will be an ordinary live

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/egress"
 )
 
 func (f *fixture) reportTransferTime(transferTime time.Duration) {
@@ -188,7 +189,10 @@ func TestHeadersOfAResumeDoNotWaitForTheLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]
 		f.saveSegment(testStream, testBitrateBps)
-		f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+		// This also uses up the share of first segments.
+		if err := f.servers["b"].options.Scheduler.AcquireGrant(t.Context(), egress.ClassFirst, testCapacityBps/8, time.Now()); err != nil {
+			t.Fatal(err)
+		}
 		f.reportTransferTime(segmentDuration / 4)
 		if resumed := f.expectSegment(replaceServer(link, "b"), 2, ""); !resumed.Flushed {
 			t.Errorf("the headers waited %v with the body, expected them at once", resumed.elapsed)
@@ -236,5 +240,17 @@ func TestSlowViewerGetsNo204AcrossANumberJump(t *testing.T) {
 		f.mu.Unlock()
 		f.reportTransferTime(4500 * time.Millisecond)
 		f.expectSlowLink(link)
+	})
+}
+
+func TestFirstBodyOfAResumePrecedesLiveDeliveries(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := f.joinViewers("a", 1)[0]
+		f.saveSegment(testStream, testBitrateBps)
+		f.servers["b"].options.Scheduler.ChargeBytes(testCapacityBps / 8)
+		f.reportTransferTime(segmentDuration / 4)
+		if actual := f.expectSegment(replaceServer(link, "b"), 2, "").elapsed; actual > 0 {
+			t.Errorf("the body waited %v, expected 0s", actual)
+		}
 	})
 }

@@ -46,7 +46,7 @@ func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		g.next.ServeHTTP(writer, request)
 		return
 	}
-	var refusal error = recovery.ErrUninitialized
+	refusal := recovery.ErrUninitialized
 	if !notify.IsClosed(g.uninitialized) || notify.IsClosed(g.joined) {
 		refusal = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the node is starting").WithRetryAfter(timeouts.ResumeAllowance)
 	}

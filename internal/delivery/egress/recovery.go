@@ -10,6 +10,8 @@ const (
 	spareRepairFactor = 1.6
 	// spareRepairBps is a rate that takes little of any server's CPU time and disk, so that a small repair ends at once.
 	spareRepairBps = 200e6
+	// minRepairShare of the link serves the copies that have no reservation.
+	minRepairShare = 0.001
 	// catchUpCheckInterval is how often a deferred catch-up checks whether the resumes have ended.
 	catchUpCheckInterval = 100 * time.Millisecond
 )
@@ -46,6 +48,6 @@ func (s *Scheduler) applyRecoveryOrder(now time.Duration) {
 	}
 	if s.repairPace.isKnown {
 		limitBps := s.repairPace.computeLimit(isRecovering || s.queue.CountItems(ClassLive) > 0)
-		s.queue.LimitRepair(now, max(limitBps, int64(minBackgroundShare*float64(s.queue.capacityBps)), 1))
+		s.queue.LimitRepair(now, max(limitBps, int64(minRepairShare*float64(s.queue.capacityBps)), 1))
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestRepairLeavesAnIdleLinkBeyondItsPace(t *testing.T) {
 	const duration = 10 * time.Second
-	for reservedBps, expectedBps := range map[int64]float64{1e6: 250e6, 1e9: 1.6e9} { // The first gets 1% of the link.
+	for reservedBps, expectedBps := range map[int64]float64{1e6: 200e6, 1e9: 1.6e9} {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := New(Options{CapacityBps: capacityBps})
 			scheduler.SetReservedRates(0, reservedBps)
