@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -24,12 +23,15 @@ func ListGateways(roster *cluster.Roster, origin cluster.NodeID, region string) 
 	}
 	key := xxh3.HashString(string(origin))
 	gateways, scores := make([]cluster.NodeID, 0, gatewayCount+1), make([]float64, 0, gatewayCount+1)
-	for _, member := range roster.ListMembers(cluster.RoleServer, region) {
-		if !member.Live || !member.AcceptsClients() {
+	members := roster.ListMembers(cluster.RoleServer, region)
+	for position := range members {
+		member := &members[position]
+		hash, weight := xxh3.HashString(string(member.ID)), float64(member.CapacityBps)
+		if len(scores) == gatewayCount && !mayExceedScore(key, hash, weight, -scores[gatewayCount-1]) || !member.Live || !member.AcceptsClients() {
 			continue
 		}
 		// The order is that of lookup.rankServers, and the best server has the lowest score.
-		score := float64(member.CapacityBps) / math.Log(computeUniformScore(key, xxh3.HashString(string(member.ID))))
+		score := -computeWeightedScore(key, hash, weight)
 		index, _ := slices.BinarySearch(scores, score)
 		count := min(len(scores)+1, gatewayCount)
 		gateways, scores = slices.Insert(gateways, index, member.ID)[:count], slices.Insert(scores, index, score)[:count]

@@ -36,3 +36,18 @@ func TestFirstReplicaOnAnotherServerCopiesThroughAGateway(t *testing.T) {
 		t.Fatalf("sources of a gateway = %v, expected %v", actual, expected)
 	}
 }
+
+func TestScoreBoundSkipsNoBetterServer(t *testing.T) {
+	skippedCount := 0
+	for hash := range uint64(100_000) {
+		weight, bestScore := float64(1+hash%7), computeWeightedScore(2, hash, 3)
+		if !mayExceedScore(1, hash, weight, bestScore) {
+			if skippedCount++; computeWeightedScore(1, hash, weight) > bestScore {
+				t.Fatalf("the score of server %d exceeds %v, expected the bound to admit it", hash, bestScore)
+			}
+		}
+	}
+	if skippedCount < 10_000 {
+		t.Errorf("the bound skips %d servers, expected at least a tenth", skippedCount)
+	}
+}

@@ -81,6 +81,9 @@ func (l *lookup) needsReplica(replicaCount int, replica *replicaState) bool {
 func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[*serverState]bool) (best *serverState, bestPreferred bool) {
 	bestScore := 0.0
 	for _, server := range servers {
+		if bestPreferred && !mayExceedScore(key, server.hash, float64(server.capacityBps.Load()), bestScore) {
+			continue
+		}
 		freeBps := l.estimateFreeBps(server)
 		if freeBps == 0 || hasReplica[server] {
 			continue
@@ -100,6 +103,12 @@ func (l *lookup) rankServers(key uint64, servers []*serverState, hasReplica map[
 // computeUniformScore returns the rendezvous score of a server for key, strictly between 0 and 1.
 func computeUniformScore(key, serverHash uint64) float64 {
 	return (float64(mixHashes(key, serverHash)>>12) + 0.5) / (1 << 52)
+}
+
+// mayExceedScore is true whenever computeWeightedScore exceeds score, because -log(u) is at least 1-u. It spares
+// a search among n servers all but about log(n) of its logarithms.
+func mayExceedScore(key, serverHash uint64, weight, score float64) bool {
+	return weight >= score*(1-computeUniformScore(key, serverHash))
 }
 
 // addPrefetchCredits keeps the credits below a limit that lets two raids reach every server at once.
