@@ -262,6 +262,7 @@ func (w *partWindow) resolveHead(ctx context.Context) error {
 	problem, isProblem := errors.AsType[*Problem](err)
 	switch {
 	case ctx.Err() != nil:
+		return context.Cause(ctx)
 	case errors.Is(err, ErrSegmentDropped):
 		w.dropSegment(head.segment, err)
 	case !head.wasSentAsHead && !isInterruption(err): // The cause may have ended with its predecessor's upload.

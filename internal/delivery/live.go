@@ -94,6 +94,8 @@ func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
 		p.after, p.parts.offset = 0, 0 // The number belongs to the previous stream.
 	}
+	// Without chunks, as over HTTP/1.0, an aborted body would look complete.
+	p.streamed.isRefused = request.Method != http.MethodGet || !request.ProtoAtLeast(1, 1)
 	p.acceptsProcessing = api.AcceptsProcessing(request)
 	p.skipsHold = slices.ContainsFunc(request.Header["Prefer"], func(value string) bool { return strings.Contains(value, api.PreferNoHold) })
 	var joinAddress netip.Addr

@@ -26,6 +26,11 @@ type partsQuery struct {
 	offset      int
 }
 
+// continuesAfter reports whether a response from b repeats no byte of one that has ended at end.
+func (b bytePosition) continuesAfter(end bytePosition) bool {
+	return b.number == end.number && b.offset >= end.offset
+}
+
 // streamedBody is the state of a response that is written as the parts of its segment arrive.
 type streamedBody struct {
 	// bytePosition is what the viewer has or was sent. Its number is 0 in any other response.
@@ -33,7 +38,7 @@ type streamedBody struct {
 	hasBegun bool
 	// writtenAt is the latest write, or the arrival of the request.
 	writtenAt time.Time
-	// isRefused is true if the slot has no credit for the repeat of a part.
+	// isRefused is true if the request cannot have a chunked body, or its slot has no credit for the repeat of a part.
 	isRefused bool
 }
 
@@ -66,7 +71,7 @@ func (p *poll) chooseParts(proven provenSnapshot) bool {
 		return false
 	}
 	p.slot.applyUpdate(func(served *slot) {
-		isContinuation := served.streamedUntil.number == start.number && served.streamedUntil.offset <= start.offset
+		isContinuation := start.continuesAfter(served.streamedUntil)
 		if p.streamed.isRefused = !served.isValid() || !isContinuation && !served.history.ClaimSegment(time.Now(), start.number); !p.streamed.isRefused {
 			served.streamedUntil, served.replayedUntil = bytePosition{}, time.Time{}
 			p.streamed = streamedBody{bytePosition: start, writtenAt: p.receivedAt}
@@ -137,6 +142,7 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 			return wait
 		} else if err == nil && whole != nil {
 			writer.Header()[http.TrailerPrefix+api.HeaderDigest] = []string{api.FormatDigest(whole.Digest)}
+			p.slot.applyUpdate(func(served *slot) { served.streamedUntil = body.bytePosition })
 			p.service.metrics.deliveries.Inc()
 			p.service.metrics.streamedResponses.WithLabelValues("whole").Inc()
 			return wait

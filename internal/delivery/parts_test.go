@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -202,6 +203,32 @@ func TestConcurrentRequestsOfOneTokenGetFewCopiesOfTheParts(t *testing.T) {
 		}
 		if byteCount != 3*shapedSegmentSize {
 			t.Errorf("the requests got %d bytes, expected the segment and two repeats of %d", byteCount, shapedSegmentSize)
+		}
+	})
+}
+
+func TestClientWithoutTrailersConfirmsEachSegmentWithoutCredit(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		link := f.expectStatus(shapedJoinURL+"?parts=1&offset=0", http.StatusOK).next
+		for number := uint64(2); number < 8; number++ {
+			waitForReply := f.sendPartsRequest(link, fastLinkBps)
+			f.saveParts(partCount)
+			reply := f.sendPartsRequest(strings.Replace(link, "offset=0", fmt.Sprint("offset=", len(waitForReply().body)), 1), fastLinkBps)()
+			if link = getLink(reply.Header); !reply.isWhole(number, shapedSegmentSize) || reply.Header.Get(api.HeaderDigest) == "" {
+				t.Fatalf("the confirmation of segment %d has %d bytes and headers %v, expected only its digest", number, len(reply.body), reply.Header)
+			}
+		}
+	})
+}
+
+func TestRequestWithoutChunksGetsAWholeSegment(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, f.expectStatus(shapedJoinURL+"?parts=1", http.StatusOK).next, nil)
+		request.Proto, request.ProtoMinor = "HTTP/1.0", 0
+		recorder := httptest.NewRecorder()
+		go f.saveParts(partCount)
+		if f.servers["a"].mux.ServeHTTP(recorder, request); recorder.Header().Get("Content-Length") != fmt.Sprint(shapedSegmentSize) {
+			t.Errorf("the response has the headers %v, expected the length of a whole segment", recorder.Header())
 		}
 	})
 }

@@ -65,7 +65,7 @@ type viewerProgress struct {
 	history                    selection.History
 	// replayedUntil is that of the latest selection.Choice.
 	replayedUntil time.Time
-	// streamedUntil is where the latest streamed response has ended early. Its continuation is no repeat.
+	// streamedUntil is where the latest streamed response has ended. Its continuation is no repeat.
 	streamedUntil bytePosition
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
