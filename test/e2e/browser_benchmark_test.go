@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
@@ -23,9 +24,10 @@ var (
 	browserNodeBinary  = flag.String("browser-node-binary", "", "bitlark binary whose watch page is measured; default: this tree's")
 )
 
-// frameMeterScript records the Unix time in milliseconds at which each source presents its first frame.
+// frameMeterScript records the Unix time in milliseconds at which each source presents its first frame, and marks media events.
 const frameMeterScript = `window.firstFrames = [];
-addEventListener("loadstart", ({target}) => target.requestVideoFrameCallback(() => firstFrames.push(Date.now())), true);`
+addEventListener("loadstart", ({target}) => target.requestVideoFrameCallback(() => firstFrames.push(Date.now())), true);
+for (const type of ["loadstart", "loadedmetadata", "seeking", "seeked", "loadeddata", "playing", "waiting"]) addEventListener(type, () => performance.mark(type), true);`
 
 // relayConnections connects each connection of listener to one from dial, until the test ends.
 func relayConnections(t *testing.T, listener net.Listener, dial func() (net.Conn, error)) {
@@ -57,7 +59,10 @@ func relayConnections(t *testing.T, listener net.Listener, dial func() (net.Conn
 // with handshakes and slow start.
 func emulateClientLink(t *testing.T, c *testcluster.Cluster) chromedp.ExecAllocatorOption {
 	roundTrips := [][]time.Duration{{50*time.Millisecond - linksim.ClientRoundTrip}}
-	emulator, err := linksim.New(linksim.Options{RoundTrips: roundTrips, Self: linksim.Endpoint{Kind: linksim.KindServer, RateBps: linksim.ReferenceRateBps}})
+	emulator, err := linksim.New(linksim.Options{
+		RoundTrips: roundTrips, InitialWindow: workload.NewDefaultAccess().InitialWindow,
+		Self: linksim.Endpoint{Kind: linksim.KindServer, RateBps: linksim.ReferenceRateBps},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,8 +95,8 @@ func (w *browserWindow) waitForFirstFrame(start time.Time) (elapsed time.Duratio
 		}
 		return nil
 	})
-	w.t.Log(runInWindow(w, chromedp.Evaluate[string](fmt.Sprintf(`((start) => performance.getEntries().filter((entry) => entry.responseEnd > start).slice(0, 14).map((entry) =>
-		[Math.round(entry.startTime - start), Math.round(entry.responseEnd - start), entry.name.split("?")[0].split("/").pop()].join(" ")).join(", "))(%d - performance.timeOrigin)`, start.UnixMilli()))))
+	w.t.Log(runInWindow(w, chromedp.Evaluate[string](fmt.Sprintf(`((start) => performance.getEntries().filter((entry) => (entry.responseEnd ?? entry.startTime) > start).slice(0, 22).map((entry) =>
+		[Math.round(entry.startTime - start), entry.responseEnd && Math.round(entry.responseEnd - start), entry.name.split("?")[0].split("/").pop()].join(" ")).join(", "))(%d - performance.timeOrigin)`, start.UnixMilli()))))
 	return elapsed.Round(time.Millisecond)
 }
 

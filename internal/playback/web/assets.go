@@ -11,39 +11,72 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
+const assetCacheControl = "public, max-age=600"
+
 // gzipAccepted matches an Accept-Encoding that lists gzip without a weight, as browsers do.
 var gzipAccepted = regexp.MustCompile(`(^|[ ,])gzip(,|$)`)
 
-// newAssetHandler serves the files of assets below prefix. It compresses each script once, on first use.
+// importStatement matches an import of a sibling module, and captures its file name.
+var importStatement = regexp.MustCompile(`(?m)^import \{[^}]*\} from "\./([\w-]+\.js)";\n`)
+
+// newAssetHandler serves the files of assets below prefix.
 func newAssetHandler(assets fs.FS, prefix string) http.HandlerFunc {
-	compressedScripts := make(map[string]func() []byte)
+	scripts := make(map[string]http.HandlerFunc)
 	names, _ := fs.Glob(assets, prefix+"*.js") // The pattern is well-formed.
 	for _, name := range names {
-		compressedScripts[name] = sync.OnceValue(func() []byte { return compressFile(assets, name) })
+		scripts[name] = newScriptHandler(func() []byte { return readFile(assets, name) })
 	}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		name := prefix + request.PathValue("file")
-		if info, err := fs.Stat(assets, name); err != nil || info.IsDir() {
+		if serveScript := scripts[name]; serveScript != nil {
+			serveScript(writer, request)
+		} else if info, err := fs.Stat(assets, name); err != nil || info.IsDir() {
 			api.WriteError(writer, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "there is no asset %.80q", name))
-			return
-		}
-		header := writer.Header()
-		header.Set("Cache-Control", "public, max-age=600")
-		header.Set("Vary", "Accept-Encoding")
-		getCompressed := compressedScripts[name]
-		if getCompressed == nil || !gzipAccepted.MatchString(request.Header.Get("Accept-Encoding")) {
+		} else {
+			writer.Header().Set("Cache-Control", assetCacheControl)
 			http.ServeFileFS(writer, request, assets, name)
-			return
 		}
-		header.Set("Content-Type", "text/javascript; charset=utf-8")
-		header.Set("Content-Encoding", "gzip")
-		_, _ = writer.Write(getCompressed()) // An error means that the browser has left.
 	}
 }
 
-// compressFile cannot fail, because it reads an embedded file and writes to memory.
-func compressFile(assets fs.FS, name string) []byte {
+// newScriptHandler compresses the script once, on first use.
+func newScriptHandler(readScript func() []byte) http.HandlerFunc {
+	getCompressed := sync.OnceValue(func() []byte { return compressBytes(readScript()) })
+	return func(writer http.ResponseWriter, request *http.Request) {
+		header, getContent := writer.Header(), readScript
+		header.Set("Cache-Control", assetCacheControl)
+		header.Set("Vary", "Accept-Encoding")
+		header.Set("Content-Type", "text/javascript; charset=utf-8")
+		if gzipAccepted.MatchString(request.Header.Get("Accept-Encoding")) {
+			header.Set("Content-Encoding", "gzip")
+			getContent = getCompressed
+		}
+		_, _ = writer.Write(getContent()) // An error means that the browser has left.
+	}
+}
+
+// bundleModule returns the module name of directory, preceded by those that it imports, as one module. A browser opens
+// only six connections to a node, so separate modules would delay the join. Their top-level names must be distinct.
+func bundleModule(directory fs.FS, name string, isIncluded map[string]bool) (bundle []byte) {
+	if isIncluded[name] {
+		return nil
+	}
+	isIncluded[name] = true
+	source := readFile(directory, name)
+	for _, match := range importStatement.FindAllSubmatch(source, -1) {
+		bundle = append(bundle, bundleModule(directory, string(match[1]), isIncluded)...)
+	}
+	return append(bundle, importStatement.ReplaceAll(source, nil)...)
+}
+
+// readFile cannot fail, because it reads an embedded file.
+func readFile(assets fs.FS, name string) []byte {
 	content, _ := fs.ReadFile(assets, name)
+	return content
+}
+
+// compressBytes cannot fail, because it writes to memory.
+func compressBytes(content []byte) []byte {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
 	_, _ = writer.Write(content)

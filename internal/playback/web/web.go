@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"html/template"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -24,8 +25,10 @@ const maxFallbackCount = 6
 // the digests of the inline script and style.
 const policyFormat = "default-src 'none'; script-src 'self' 'sha256-%s'; style-src 'sha256-%s'; img-src data:; connect-src *; media-src blob:"
 
-// joinStatement follows sessionScript in the page.
-const joinStatement = `window.initialSession = openSession(document.getElementById("entry").href);`
+// joinStatement follows sessionScript in the page. A join at another node needs a second connection to it.
+const joinStatement = `const entryUrl = document.getElementById("entry").href;
+window.initialSession = openSession(entryUrl);
+if (new URL(entryUrl).origin !== location.origin) probeNode(entryUrl).catch(() => {});`
 
 //go:embed assets/session.js
 var sessionScript string
@@ -47,6 +50,10 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
+		entryURL := (&url.URL{Path: "/hls/" + stream + "/index.m3u8", RawQuery: request.URL.RawQuery}).String()
+		if self.Role == cluster.RoleDirectory {
+			entryURL = resolveEntry(mux, request, entryURL)
+		}
 		header := writer.Header()
 		header.Set("Content-Type", "text/html; charset=utf-8")
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
@@ -54,12 +61,13 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 		header.Set("Cache-Control", "no-store")
 		_ = page.Execute(writer, map[string]any{ // An error means that the browser has left.
 			"Stream": stream, "FallbackURLs": strings.Join(listFallbackURLs(self, roster.GetRoster()), " "),
-			"EntryURL":   (&url.URL{Path: "/hls/" + stream + "/index.m3u8", RawQuery: request.URL.RawQuery}).String(),
-			"JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
+			"EntryURL": entryURL, "JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
 		})
 	}
 	mux.HandleFunc("GET /watch/{stream}", access.ClassPublic, servePage)
 	mux.HandleFunc("GET /watch/{stream}/{$}", access.ClassPublic, servePage)
+	modules, _ := fs.Sub(files, "assets") // The name is well-formed.
+	mux.HandleFunc("GET /assets/watch.bundle.js", access.ClassPublic, newScriptHandler(func() []byte { return bundleModule(modules, "watch.js", map[string]bool{}) }))
 	mux.HandleFunc("GET /assets/{file}", access.ClassPublic, newAssetHandler(files, "assets/"))
 	mux.HandleFunc("GET /assets/hlsjs/{file}", access.ClassPublic, newAssetHandler(hlsjs.Files, ""))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -15,6 +16,9 @@ func TestRoutes(t *testing.T) {
 	other := cluster.Member{ID: "b", Role: cluster.RoleDirectory, Region: "west", PublicURL: `http://b"><script>`, Live: true}
 	mux := accesstest.NewMux()
 	RegisterRoutes(mux, self, cluster.NewRoster([]cluster.Member{self, other}))
+	mux.HandleFunc("GET /hls/go/index.m3u8", access.ClassPublic, func(writer http.ResponseWriter, request *http.Request) {
+		http.Redirect(writer, request, "http://server"+request.URL.RequestURI(), http.StatusTemporaryRedirect)
+	})
 	for _, testCase := range []struct {
 		path    string
 		status  int
@@ -22,6 +26,9 @@ func TestRoutes(t *testing.T) {
 	}{
 		{"/watch/Chess", http.StatusOK, `data-stream="chess" data-fallbacks="http://b&#34;&gt;&lt;script&gt;"`},
 		{"/watch/chess/", http.StatusOK, `data-stream="chess"`},
+		{"/watch/chess?region=west", http.StatusOK, `href="/hls/chess/index.m3u8?region=west"`},
+		{"/watch/go?region=west", http.StatusOK, `href="http://server/hls/go/index.m3u8?region=west"`},
+		{"/assets/watch.bundle.js", http.StatusOK, "class RaidCountdown"},
 		{"/watch/%3Cscript%3E", http.StatusBadRequest, "stream name"},
 		{"/assets/player.js", http.StatusOK, "class Player"},
 		{"/assets/hlsjs/LICENSE", http.StatusOK, "Apache License"},

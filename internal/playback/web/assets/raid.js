@@ -1,6 +1,6 @@
 // Counts down to an announced raid, from the headers of media playlists.
 
-import { PLAYLIST_TIMEOUT_MS } from "./session.js";
+import { PLAYLIST_TIMEOUT_MS, probeNode } from "./session.js";
 
 /**
  * This long before the switch the source stops loading, and its playlist is read once more. That detects a late
@@ -77,6 +77,7 @@ export class RaidCountdown {
   async #confirmRaid(playlistUrl) {
     const timer = this.#timer;
     this.#setLoading(false);
+    probeNode(playlistUrl).catch(() => {}); // The switch loads a playlist and a segment at once.
     const response = await fetch(playlistUrl, { signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) }).catch(() => undefined);
     if (timer !== this.#timer) {
       return;

@@ -2,9 +2,9 @@
 // that the join runs while hls.js loads. It must therefore have no imports.
 
 /**
- * @typedef {{response: Response, data: string | ArrayBuffer}} Download
+ * @typedef {{response: Response, text?: string}} Download A playlist has its text. The body of a segment is unread.
  * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
- * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isResumed: boolean, hasExpiredPosition: boolean, downloads: Map<string, Promise<Download>>}} Session
+ * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isProgressive: boolean, isResumed: boolean, hasExpiredPosition: boolean, downloads: Map<string, Promise<Download>>}} Session
  */
 
 /** A directory node and a server may each hold a join for 8 s. */
@@ -37,13 +37,20 @@ async function fetchResponse(url, headerTimeoutMs, controller = new AbortControl
 }
 
 /**
+ * Also opens a connection to the node of url, if all others are in use.
+ * @param {string} url
+ */
+export function probeNode(url) {
+  return fetch(new URL("/healthz", url), { mode: "no-cors", signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
+}
+
+/**
  * A node that holds a join answers the probe, and a node that hangs does not.
  * @param {string} entryUrl
  */
 function fetchEntry(entryUrl) {
   const controller = new AbortController();
-  const probeNode = () => fetch(new URL("/healthz", entryUrl), { mode: "no-cors", signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
-  const timer = setInterval(() => probeNode().catch(() => controller.abort()), PROBE_DELAY_MS);
+  const timer = setInterval(() => probeNode(entryUrl).catch(() => controller.abort()), PROBE_DELAY_MS);
   return fetchResponse(entryUrl, JOIN_TIMEOUT_MS, controller).finally(() => clearInterval(timer));
 }
 
@@ -79,18 +86,32 @@ export async function openSession(entryUrl, position, playedNumber) {
   const readPlaylist = async (url, response, extraTags = "") => {
     const data = await response.text();
     // hls.js rejects a variant whose CODECS has unsupported audio, although it can play the video.
-    downloads.set(url, Promise.resolve({ response, data: data.replace(/,CODECS="[^"]*"/g, "") + extraTags }));
+    downloads.set(url, Promise.resolve({ response, text: data.replace(/,CODECS="[^"]*"/g, "") + extraTags }));
     return data;
   };
   // If its start position expires before its first request, hls.js follows EXT-X-START, which the media playlist sets to the live edge.
   const startTag = entryUrl.includes("/rewind.m3u8") ? "#EXT-X-START:TIME-OFFSET=0\n" : "";
   const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).match(/^[^#\n].*/m)?.[0] ?? "";
-  const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
-  const playlist = await readPlaylist(variantUrl, playlistResponse);
-  const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position, playedNumber);
-  const url = new URL(uri, playlistResponse.url).href;
-  const download = fetchResponse(url, SEGMENT_TIMEOUT_MS).then(async (response) => ({ response, data: await response.arrayBuffer() }));
-  downloads.set(url, download);
-  download.catch(() => downloads.delete(url));
-  return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isResumed: Boolean(position), hasExpiredPosition, downloads };
+  // A live session starts with three segments, so the request for the second need not wait for the playlist. A server ignores the extension.
+  const firstNumber = position || playedNumber ? 0 : Number(variantUrl.split("?")[0].split("/").at(-3));
+  const earlyController = new AbortController();
+  const earlyResponse = firstNumber ? fetchResponse(new URL(`${firstNumber + 1}.ts`, variantUrl).href, SEGMENT_TIMEOUT_MS, earlyController) : undefined;
+  earlyResponse?.catch(() => {}); // The loader repeats a failed request.
+  let usesEarlyResponse = false;
+  try {
+    const playlistResponse = await fetchResponse(variantUrl, PLAYLIST_TIMEOUT_MS);
+    const playlist = await readPlaylist(variantUrl, playlistResponse);
+    const { startSeconds, hasExpiredPosition, uri } = findStart(playlist, position, playedNumber);
+    const url = new URL(uri, playlistResponse.url).href;
+    usesEarlyResponse = parseInt(uri) === firstNumber + 1;
+    const download = ((usesEarlyResponse && earlyResponse) || fetchResponse(url, SEGMENT_TIMEOUT_MS)).then((response) => ({ response }));
+    downloads.set(url, download);
+    download.catch(() => downloads.delete(url));
+    const isResumed = Boolean(position);
+    return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isProgressive: !isResumed && uri.endsWith(".ts"), isResumed, hasExpiredPosition, downloads };
+  } finally {
+    if (!usesEarlyResponse) {
+      earlyController.abort();
+    }
+  }
 }
