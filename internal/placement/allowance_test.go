@@ -77,3 +77,25 @@ func TestFullStandbyDoesNotSendAViewerBackToItsRegion(t *testing.T) {
 	f.advanceTime(PlanInterval)
 	f.checkTarget(RouteRequest{Region: "near", Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id}, f.servers[1].id)
 }
+
+func TestDisplacedViewersAreDividedByCapacity(t *testing.T) {
+	const viewerCount = 1000
+	f := newFixture(t, 2, DefaultSettings())
+	f.joinViewers(5, 100)
+	f.checkReplicaCount(2, 2)
+	for _, policy := range f.policies {
+		policy.(*regionPolicy).servers[f.servers[0].id].capacityBps.Store(4 * testCapacityBps)
+	}
+	largeCount := 0
+	for index := range uint64(viewerCount) {
+		if f.lookUp(RouteRequest{Kind: ViewerDisplaced, ViewerID: 2*index + 1}).Target == f.servers[0].id {
+			largeCount++
+		}
+		if index%100 == 0 {
+			f.advanceTime(PlanInterval)
+		}
+	}
+	if largeCount < 750 || largeCount > 850 {
+		t.Errorf("the server with four fifths of the capacity got %d of %d viewers", largeCount, viewerCount)
+	}
+}

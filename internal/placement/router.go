@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -237,7 +238,7 @@ func (l *lookup) chooseReplica(replicas []*replicaState) *replicaState {
 
 // chooseIndex returns the index of one of count servers that has free capacity, or -1. The draw
 // is weighted by free capacity and backlog. For a displaced viewer it is a rendezvous hash of the
-// viewer's ID instead, so that every replay of one token reaches the same server and takes one slot.
+// viewer's ID instead, weighted by capacity, so that every replay of one token reaches the same server and takes one slot.
 func (l *lookup) chooseIndex(count int, getServer func(index int) (server *serverState, stale bool)) int {
 	if l.Kind != ViewerDisplaced {
 		return drawWeighted(l.random, count, func(index int) int64 {
@@ -252,7 +253,8 @@ func (l *lookup) chooseIndex(count int, getServer func(index int) (server *serve
 	bestIndex, bestScore := -1, uint64(0)
 	for index := range count {
 		server, stale := getServer(index)
-		score := mixHashes(l.ViewerID, server.hash) >> 1
+		// The bits of a positive float64 have its order, and a clear sign bit.
+		score := math.Float64bits(computeWeightedScore(l.ViewerID, server.hash, float64(server.capacityBps.Load())))
 		if !stale {
 			score |= 1 << 63
 		}
