@@ -35,6 +35,9 @@ Serving the owner's entry if its record was current within 315 s needs no wait, 
 [The proof](bug-idle-broadcast-stays-live.md#still-open-a-failure-that-finds-the-broadcast-running) holds if the failure finds the broadcast running, so its expected failure became a test of both executions.
 It does not hold if both holders are lost after the broadcast is overdue, because they could have stored that in the record. That case has a new expected failure, and no attempt.
 
+Seed 795 of `TestOverlappingIdleSchedules`, beyond the default 150, fails in the same way since the interim copy has shifted the random draws: two new holders restart before they have any entry,
+so the jump restarts the 90 s, and the broadcast ends after 216 s instead of 142 s. The test is unchanged, so a run with 3,000 schedules stops there.
+
 ## An offline stream far from etcd
 
 This one is fixed. The confirmation had 1.5 s, and four round trips of 400 ms need 1.6 s. It now has 1.8 s, which leaves 0.2 s of a server's lookup for its two calls to a directory node.
