@@ -21,7 +21,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 			v.policy.SetStandbys(parseStandbys(standbys))
 		}
 		v.bodyDeadline = parseBodyDeadline(now, response.Header)
-		v.policy.SetExpectsParts(isStreamed)
+		v.policy.SetExpectsParts(now, isStreamed)
 		v.policy.RecordHeaders(now, current.id, v.bodyDeadline)
 		v.applyPolicy(now)
 	}

@@ -102,13 +102,14 @@ type Policy[Node comparable] struct {
 	notBefore time.Duration
 	// minOverdueAt is the end of the silence timeout of the viewer's server. No attempt is overdue
 	// earlier, so a planned move or the retry of a lost body has time for its handshake.
-	minOverdueAt    time.Duration
-	refusalCount    int
-	firstRefusedAt  time.Duration // Since the last complete response, or Never.
-	hasLostBody     bool          // Since the last complete response.
-	forbidsRedirect bool
-	expectsParts    bool
-	hasFailedDial   bool // Since the last TCP handshake.
+	minOverdueAt     time.Duration
+	refusalCount     int
+	firstRefusedAt   time.Duration // Since the last complete response, or Never.
+	hasLostBody      bool          // Since the last complete response.
+	forbidsRedirect  bool
+	longTimeoutUntil time.Duration
+	expectsParts     bool
+	hasFailedDial    bool // Since the last TCP handshake.
 }
 
 // NewPolicy returns the Policy of a viewer that joins at candidates, which must not be empty. See
@@ -129,6 +130,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
+			if current.stage >= stageConfirmed {
+				p.expectsParts, p.longTimeoutUntil = false, now+timeouts.SlotLease
+			}
 			// The silence of the viewer's server leaves the budget for the resume.
 			if p.avoidNode(&current); current.state != stateServed && current.overdueAt > p.minOverdueAt && !p.precedesFirstEntry(current.node) {
 				p.budget.spendTime(now, p.computeTimeoutCost(now, &current))
@@ -177,7 +181,11 @@ func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = st
 
 // SetExpectsParts precedes RecordHeaders. With true, the server is silent for at most timeouts.PartHoldTime during that
 // response, and before the headers of the poll that follows it.
-func (p *Policy[Node]) SetExpectsParts(expectsParts bool) { p.expectsParts = expectsParts }
+//
+// The timeout stays long for timeouts.SlotLease after any other. On slow servers a viewer would otherwise change them again and again.
+func (p *Policy[Node]) SetExpectsParts(now time.Duration, expectsParts bool) {
+	p.expectsParts = expectsParts && now >= p.longTimeoutUntil
+}
 
 // getServerTimeout returns the silence timeout of the viewer's server.
 func (p *Policy[Node]) getServerTimeout() time.Duration {

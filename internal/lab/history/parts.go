@@ -57,6 +57,10 @@ type heldBytes struct {
 
 // joinResponse completes e, a streamed response with body. One that has ended early counts as a 204 for the promises of segments.
 func (h *heldBytes) joinResponse(e *Exchange, body []byte, isComplete bool, trailer http.Header) {
+	if !isComplete && len(body) == 0 { // The client may have canceled it for a response that has completed the segment.
+		e.Status = 0
+		return
+	}
 	if h.stream != e.Stream || h.number != e.Number {
 		*h = heldBytes{stream: e.Stream, number: e.Number}
 	}

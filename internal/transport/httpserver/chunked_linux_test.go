@@ -57,3 +57,11 @@ func TestSuspendedChunkedResponseContinuesAndEndsWithATrailer(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedChunkedResponseIsNeverHeld(t *testing.T) {
+	resumed := response{header: make(http.Header)}
+	resumed.startResponse(&connection{suspendedBody: suspendedBody{isOpen: true}})
+	if resumed.holdResponse() {
+		t.Error("the response is held, so it would get the trailers of the worker's next one")
+	}
+}

@@ -235,8 +235,9 @@ func (r *response) renewWriteDeadline() {
 }
 
 // holdResponse moves r to its connection, unless r has a deadline: from its handler, or because it has begun.
+// A chunked one still needs r.header, which the worker's next response takes.
 func (r *response) holdResponse() (isHeld bool) {
-	if r.WriteHeader(http.StatusOK); r.hasDeadline {
+	if r.WriteHeader(http.StatusOK); r.hasDeadline || r.isChunked {
 		return false
 	}
 	r.buffers.held = *r
