@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/base64"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"bitlark.example/bitlark/internal/segment"
@@ -48,4 +49,13 @@ func GetStreamName(request *http.Request) (string, error) {
 		return "", NewInvalidRequest("%v", err)
 	}
 	return stream, nil
+}
+
+// GetPathNumber returns the path value name of request. Its error is a *Problem.
+func GetPathNumber(request *http.Request, name string) (uint64, error) {
+	number, err := strconv.ParseUint(request.PathValue(name), 10, 63)
+	if err != nil {
+		return 0, NewInvalidRequest("%s is %.40q, expected an integer from 0 to 2^63-1", name, request.PathValue(name))
+	}
+	return number, nil
 }

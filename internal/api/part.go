@@ -43,3 +43,16 @@ func SetPartHeaders(header http.Header, info segment.Info, part segment.PartInfo
 	header.Set(HeaderLastPart, strconv.FormatBool(part.IsLast))
 	header.Add("Access-Control-Expose-Headers", HeaderPart+", "+HeaderDuration+", "+HeaderIndependent+", "+HeaderLastPart)
 }
+
+// GetPartIndex returns nil for a route without a part.
+func GetPartIndex(request *http.Request) (*uint32, error) {
+	text := request.PathValue("part")
+	if text == "" {
+		return nil, nil
+	}
+	index, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || index >= segment.MaxPartCount {
+		return nil, NewInvalidRequest("part is %.40q, expected an integer from 0 to %d", text, segment.MaxPartCount-1)
+	}
+	return new(uint32(index)), nil
+}

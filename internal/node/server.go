@@ -15,6 +15,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
+	"bitlark.example/bitlark/internal/ingest/native"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
@@ -160,6 +161,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, s.self, s.metadata)
 	s.ingest.RegisterRoutes(mux)
+	native.RegisterRoutes(mux, native.Options{
+		Publisher: s.ingest, Keys: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads,
+	})
 	s.delivery.RegisterRoutes(mux)
 	s.playback = hls.New(hls.Options{
 		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -37,7 +38,7 @@ func TestUnusedIndexesAreNoDiscontinuity(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].expectSaved(t, "a", 19, http.StatusCreated, 1)
-		upload := Upload{Stream: testStream, Key: testKey, BroadcastID: "a", Index: 110, UnusedIndexCount: 90, Body: []byte("next")}
+		upload := ingest.Upload{Stream: testStream, Key: testKey, BroadcastID: "a", Index: 110, UnusedIndexCount: 90, Body: []byte("next")}
 		if _, err := c.getBystander().UploadSegment(t.Context(), upload); err != nil {
 			t.Fatal(err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
@@ -78,7 +79,7 @@ func (c *testCluster) publishWindows(shapes ...windowShape) (segmentCount int) {
 // publishRound saves the segment with index of each stream of shape.
 func (c *testCluster) publishRound(shapeIndex int, shape windowShape, index int) {
 	for streamIndex := range shape.streamCount {
-		upload := Upload{
+		upload := ingest.Upload{
 			Stream: fmt.Sprintf("stream-%d-%d", shapeIndex, streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
 			Duration: shape.duration, Body: make([]byte, shape.segmentBytes),
 		}

@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/timing"
@@ -31,7 +32,7 @@ const (
 
 // UploadSegment saves upload on two servers, by way of the stream's owner. Its error is an
 // *api.Problem. After status 503 the outcome is unknown, and the same upload may be retried.
-func (s *Service) UploadSegment(ctx context.Context, upload Upload) (Result, error) {
+func (s *Service) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
 	startedAt := time.Now()
 	result, err := s.saveUpload(ctx, upload)
 	status := http.StatusOK
@@ -47,22 +48,36 @@ func (s *Service) UploadSegment(ctx context.Context, upload Upload) (Result, err
 	return result, err
 }
 
-func (s *Service) saveUpload(ctx context.Context, upload Upload) (Result, error) {
+func (s *Service) saveUpload(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
 	request, err := s.newUploadRequest(upload)
 	switch {
 	case err != nil:
-		return Result{}, err
+		return ingest.Result{}, err
 	case len(upload.Body) == 0:
-		return Result{}, api.NewInvalidRequest("the segment body is empty")
+		return ingest.Result{}, api.NewInvalidRequest("the segment body is empty")
 	case len(upload.Body) > s.options.MaxSegmentBytes:
-		return Result{}, api.NewTooLargeProblem(s.options.MaxSegmentBytes)
+		return ingest.Result{}, api.NewTooLargeProblem(s.options.MaxSegmentBytes)
 	}
 	request.Body, request.RequestId = upload.Body, cmp.Or(upload.RequestID, rand.Uint64()|1)
 	response, err := s.submitRequest(ctx, request)
 	if err != nil {
-		return Result{}, err
+		return ingest.Result{}, err
 	}
-	return Result{Number: response.Number, Created: response.Created, UploadURLs: s.listUploadURLs(request.Stream, response.Route)}, nil
+	return ingest.Result{Number: response.Number, Created: response.Created, UploadURLs: s.listUploadURLs(request.Stream, response.Route)}, nil
+}
+
+// OpenBroadcast implements ingest.Publisher.
+func (s *Service) OpenBroadcast(ctx context.Context, stream, key, broadcastID string) (api.OpenResult, error) {
+	request, err := newSubmitRequest(stream, key, broadcastID)
+	if err != nil {
+		return api.OpenResult{}, err
+	}
+	request.Open = true
+	response, err := s.submitRequest(ctx, request)
+	if err != nil {
+		return api.OpenResult{}, err
+	}
+	return api.OpenResult{UploadURLs: s.listUploadURLs(request.Stream, response.Route), MaxBitrateBps: s.options.MaxBitrateBps}, nil
 }
 
 // EndBroadcast ends a broadcast. It succeeds without effect if the broadcast is not the current

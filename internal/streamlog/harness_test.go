@@ -27,6 +27,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/ingest/native"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
@@ -290,6 +291,9 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 		c.t.Fatal(err)
 	}
 	server.RegisterRoutes(server.mux)
+	native.RegisterRoutes(server.mux, native.Options{
+		Publisher: server.Service, Keys: options.Metadata, MaxSegmentBytes: options.MaxSegmentBytes, UploadBudget: options.UploadBudget, Uploads: options.Uploads,
+	})
 	c.t.Cleanup(func() { log.Close() })
 	stopNetwork, stopService := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, server.Run)
 	server.stop = func() {

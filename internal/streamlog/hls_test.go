@@ -21,6 +21,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
@@ -55,7 +56,7 @@ type blockedIngest struct {
 	blockedUntil *time.Time
 }
 
-func (b blockedIngest) UploadSegment(ctx context.Context, upload streamlog.Upload) (streamlog.Result, error) {
+func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
 	time.Sleep(time.Until(*b.blockedUntil))
 	return b.Ingest.UploadSegment(ctx, upload)
 }

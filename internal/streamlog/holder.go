@@ -12,6 +12,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
@@ -67,7 +68,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		Respond: func(outcome ownership.Outcome) { outcomes <- outcome },
 	}
 	if part := request.Part; part != nil {
-		queued.Part = &PartUpload{Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
+		queued.Part = &ingest.PartUpload{Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
 	} else {
 		queued.Checksum = segment.ComputeChecksum(queued.Body, queued.Digest)
 	}

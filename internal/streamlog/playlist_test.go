@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
@@ -78,7 +79,7 @@ func TestRestartOfBothHoldersGivesABroadcasterItsTimeToReturnAgain(t *testing.T)
 // saveWithDuration returns the description of a new segment.
 func (s *testServer) saveWithDuration(t *testing.T, broadcastID string, index int, duration time.Duration) segment.Info {
 	t.Helper()
-	result, err := s.UploadSegment(t.Context(), Upload{Stream: testStream, Key: testKey, BroadcastID: broadcastID, Index: uint64(index), Duration: duration, Body: makeBody(broadcastID, index)})
+	result, err := s.UploadSegment(t.Context(), ingest.Upload{Stream: testStream, Key: testKey, BroadcastID: broadcastID, Index: uint64(index), Duration: duration, Body: makeBody(broadcastID, index)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
@@ -14,8 +15,6 @@ import (
 const (
 	maxBroadcastIDBytes = 128
 	maxContentTypeBytes = 128
-	minSegmentDuration  = time.Millisecond
-	maxSegmentDuration  = segment.MaxDuration
 )
 
 // newSubmitRequest validates the fields that uploads and the end of a broadcast share.
@@ -33,15 +32,21 @@ func newSubmitRequest(stream, key, broadcastID string) (*logpb.SubmitRequest, er
 	return &logpb.SubmitRequest{Stream: stream, Key: []byte(key), BroadcastId: broadcastID}, nil
 }
 
+// ValidateUpload implements ingest.Publisher.
+func (s *Service) ValidateUpload(upload ingest.Upload) error {
+	_, err := s.newUploadRequest(upload)
+	return err
+}
+
 // newUploadRequest validates all of upload except its body, and applies the defaults.
-func (s *Service) newUploadRequest(upload Upload) (*logpb.SubmitRequest, error) {
+func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, error) {
 	request, err := newSubmitRequest(upload.Stream, upload.Key, upload.BroadcastID)
 	if err != nil {
 		return nil, err
 	}
 	duration := cmp.Or(upload.Duration, ownership.DefaultDuration)
-	if duration < minSegmentDuration || duration > maxSegmentDuration {
-		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, minSegmentDuration, maxSegmentDuration)
+	if duration < ingest.MinDuration || duration > segment.MaxDuration {
+		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, ingest.MinDuration, segment.MaxDuration)
 	}
 	if upload.BitrateBps < 0 || upload.BitrateBps > s.options.MaxBitrateBps {
 		return nil, api.NewInvalidRequest("declared bitrate is %d bit/s, expected 1 to %d", upload.BitrateBps, s.options.MaxBitrateBps)
@@ -61,7 +66,7 @@ func (s *Service) newUploadRequest(upload Upload) (*logpb.SubmitRequest, error) 
 	return request, nil
 }
 
-func validatePart(part PartUpload, duration time.Duration) error {
+func validatePart(part ingest.PartUpload, duration time.Duration) error {
 	switch {
 	case part.Index < 0 || part.Index >= segment.MaxPartCount:
 		return api.NewInvalidRequest("part index is %d, expected 0 to %d", part.Index, segment.MaxPartCount-1)

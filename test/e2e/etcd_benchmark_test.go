@@ -18,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
@@ -225,7 +226,7 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 			stream, server := fmt.Sprint("stream-", index), index*len(members)/streamCount
 			key, err := clients[server].RotateKey(ctx, stream)
 			if err == nil {
-				_, err = services[server].UploadSegment(ctx, streamlog.Upload{Stream: stream, Key: key, BroadcastID: "a", Body: []byte(stream)})
+				_, err = services[server].UploadSegment(ctx, ingest.Upload{Stream: stream, Key: key, BroadcastID: "a", Body: []byte(stream)})
 			}
 			return err
 		})
@@ -309,7 +310,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 			dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(startsPerSecond))
 			time.Sleep(time.Until(dueAt))
 			starts.Go(func() {
-				upload := streamlog.Upload{Stream: fmt.Sprint("stream-", index), BroadcastID: "a", Body: []byte{1}}
+				upload := ingest.Upload{Stream: fmt.Sprint("stream-", index), BroadcastID: "a", Body: []byte{1}}
 				if repeatRequest(func(ctx context.Context) (err error) {
 					upload.Key, err = clients[index%directoryCount].RotateKey(ctx, upload.Stream)
 					return err

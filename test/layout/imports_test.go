@@ -15,11 +15,11 @@ type importRule struct {
 	reason, importers, forbidden string
 }
 
-const protocolPackages = `internal/(ingest/hlsupload|ingress/(rtmp|srt)|playback/(hls|web))`
+const protocolPackages = `internal/(ingest/(hlsupload|native)|ingress/(rtmp|srt)|playback/(hls|web))`
 
 var importRules = []importRule{
 	{"a protocol does not know another", protocolPackages, protocolPackages},
-	{"the core does not know a protocol", `internal/(delivery|replica|placement|metadata|access|segment|cluster|transport)(/.*)?`, protocolPackages},
+	{"the core does not know a protocol", `internal/(delivery|replica|placement|metadata|access|segment|cluster|streamlog|transport)(/.*)?`, protocolPackages},
 	{"a decision does no I/O", `internal/(streamlog/ownership|placement|delivery/(admission|selection|retry))`,
 		`os|net|google.golang.org/grpc.*|go.etcd.io/.*|internal/(transport|host)(/.*)?`},
 	{"copies and storage do not know HTTP", `internal/(replica|segment|streamlog/segmentlog)`, `net/http`},

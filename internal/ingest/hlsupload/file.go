@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/streamlog"
 )
 
 // fileName is the name of a segment file. For index7.ts, pattern is "index%d.ts" and index is 7.
@@ -40,7 +40,7 @@ func parseFileName(name string) fileName {
 type file struct {
 	fileName
 	// upload has the body as it has arrived.
-	upload streamlog.Upload
+	upload ingest.Upload
 	// hasSection is true if an MP4 body starts with an initialization section, which ffmpeg omits.
 	hasSection bool
 	// timing is zero if the media cannot be parsed.
@@ -54,7 +54,7 @@ type file struct {
 }
 
 // newFile describes the body of upload. Segments are opaque to the cluster, so MPEG-TS that cannot be parsed is accepted too.
-func newFile(name string, upload streamlog.Upload) (*file, error) {
+func newFile(name string, upload ingest.Upload) (*file, error) {
 	f := &file{fileName: parseFileName(name), upload: upload, timing: measureSegment(upload.Body)}
 	switch section, fragments, isMP4 := media.SplitMP4(upload.Body); {
 	case len(upload.Body) == 0:
@@ -92,7 +92,7 @@ func (r *run) getRunID(filePattern string) metadata.RunID {
 }
 
 // saveFile saves f in the turn of own.
-func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result streamlog.Result, err error) {
+func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest.Result, err error) {
 	receivedAt := time.Now()
 	r.waitForEarlierRuns(ctx)
 	startedAt := time.Now()
@@ -140,7 +140,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result stream
 }
 
 // submitFile makes one attempt to save f.
-func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (streamlog.Result, error) {
+func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (ingest.Result, error) {
 	upload := f.upload
 	upload.Index, upload.UnusedIndexCount = f.index, f.listing.unusedIndexCount
 	upload.Run.RunID = r.getRunID(f.pattern)
@@ -155,7 +155,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	})
 	section, err := r.admitFile(ctx, f)
 	if err != nil {
-		return streamlog.Result{}, err
+		return ingest.Result{}, err
 	} else if section != nil {
 		upload.Body = slices.Concat(section, upload.Body)
 	}
@@ -172,7 +172,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	upload.BroadcastID, upload.Run.AwaitsPredecessor = upload.Run.GetBroadcastPrefix(), (awaitsPredecessor && !f.isFirst) || (needsPredecessor && f.index != 0)
 	if f.listing.playlist == "" && f.predecessor == nil && !upload.Run.AwaitsPredecessor {
 		if err := r.checkSkippedIndexes(ctx, f); err != nil {
-			return streamlog.Result{}, err
+			return ingest.Result{}, err
 		}
 	}
 	if upload.Duration = cmp.Or(f.listing.duration, f.estimateDuration(upload.Body, gap), lastDuration); upload.Duration != 0 {

@@ -21,11 +21,11 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/streamlog"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/requestbody"
@@ -44,7 +44,7 @@ const (
 
 // Ingest saves segments and reads the window. *streamlog.Service implements it.
 type Ingest interface {
-	UploadSegment(ctx context.Context, upload streamlog.Upload) (streamlog.Result, error)
+	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
 	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
@@ -316,7 +316,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 // serveMedia stores an initialization section, or saves a segment file.
 func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body []byte, own *ticket) error {
 	name := strings.Clone(request.PathValue("file"))
-	bitrateBps, err := streamlog.ParseBitrate(request.Header)
+	bitrateBps, err := ingest.ParseBitrate(request.Header)
 	if err != nil {
 		return err
 	}
@@ -337,7 +337,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		return err
 	}
 	requestID, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	complete, err := newFile(name, streamlog.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
+	complete, err := newFile(name, ingest.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
 	if err != nil {
 		return err
 	}

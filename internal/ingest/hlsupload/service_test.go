@@ -21,8 +21,8 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/streamlog"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
@@ -39,11 +39,11 @@ type fakeCluster struct {
 	record metadata.EncoderRecord
 }
 
-func (f *fakeCluster) UploadSegment(_ context.Context, upload streamlog.Upload) (streamlog.Result, error) {
+func (f *fakeCluster) UploadSegment(_ context.Context, upload ingest.Upload) (ingest.Result, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.bodies = append(f.bodies, string(upload.Body))
-	return streamlog.Result{Number: uint64(len(f.bodies)), Created: true}, nil
+	return ingest.Result{Number: uint64(len(f.bodies)), Created: true}, nil
 }
 
 func (*fakeCluster) EndRun(context.Context, string, string, ownership.RunFile, uint64) error {

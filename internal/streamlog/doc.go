@@ -1,0 +1,6 @@
+// Package streamlog saves uploaded segments and parts on two servers, numbers them, and serves the window.
+//
+// Package ownership makes every decision, and package segmentlog stores. This package does their I/O: Service implements
+// ingest.Publisher by forwarding each upload to the stream's owner (forward.go), answers for its own state (holder.go), and
+// reads from whichever server stores a segment (read.go). A read reports absence only with proof from both holders or the record.
+package streamlog

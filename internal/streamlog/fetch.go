@@ -1,0 +1,99 @@
+package streamlog
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery/admission"
+	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+)
+
+var errFetchEvicted = errors.New("another fetch has taken the memory of the response")
+
+// RegisterRoutes adds the routes of the window to mux.
+func (s *Service) RegisterRoutes(mux *access.Mux) {
+	for _, route := range []string{api.RouteSegment, api.RoutePart} {
+		mux.HandleFunc(route, access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
+			if err := s.serveSegment(writer, request); err != nil {
+				api.WriteError(writer, err)
+			}
+		})
+	}
+}
+
+func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request) error {
+	api.SetPlaybackHeaders(writer.Header())
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return err
+	}
+	number, err := api.GetPathNumber(request, "number")
+	if err != nil {
+		return err
+	}
+	read, key := &logpb.ReadRequest{Stream: stream, Number: number, LowPriority: true}, segmentKey{stream: stream, number: number}
+	if read.PartIndex, err = api.GetPartIndex(request); err != nil {
+		return err
+	} else if read.PartIndex != nil {
+		key.part = uint64(*read.PartIndex) + 1
+	}
+	if s.isTakenDown(stream, number) {
+		return api.ConvertReadError(segment.ErrExpired, number)
+	}
+	deadline := time.Now().Add(readTimeout)
+	request = httpserver.AllowHalfClose(request)
+	ctx, cancel := context.WithDeadline(request.Context(), deadline)
+	defer cancel()
+	finishSearch := s.startHolderSearch(ctx, read)
+	address := admission.GetAddressKey(s.options.GetClientAddress(request))
+	err = s.windowFetches.useSegment(ctx, key, address, func(ctx context.Context) (*segment.Segment, error) {
+		return s.readSegment(ctx, read)
+	}, func(retained context.Context, saved *segment.Segment) error {
+		finishSearch()
+		s.requestLease(ctx, stream)
+		defer context.AfterFunc(retained, func() { httpserver.AbortRequest(request.Context()) })()
+		return s.writeSegment(retained, writer, request, saved, deadline)
+	})
+	s.ReportFetch(stream, number, api.ConvertReadError(err, number))
+	if holderURL := finishSearch(); holderURL != "" && errors.Is(err, context.DeadlineExceeded) {
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("Location", holderURL+request.URL.RequestURI())
+		writer.WriteHeader(http.StatusTemporaryRedirect)
+		return nil
+	}
+	return api.ConvertReadError(err, number)
+}
+
+// writeSegment returns an error only if it has not begun the response.
+func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
+	header := writer.Header()
+	if request.PathValue("part") == "" {
+		api.SetSegmentHeaders(header, saved.Info)
+	} else {
+		api.SetPartHeaders(header, saved.Info, saved.Parts[0])
+	}
+	cacheScope := "public"
+	if request.URL.Query().Get(api.QuerySignature) != "" { // Every request for a private stream has one.
+		cacheScope = "private"
+	}
+	header.Set("Cache-Control", cacheScope+", max-age=300, immutable")
+	header.Set(api.HeaderServer, string(s.options.Self.ID))
+	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
+	if !errors.Is(err, egress.ErrLinkBusy) {
+		if err != nil && ctx.Err() != nil {
+			s.ReportFetch(request.PathValue("stream"), saved.Number, errFetchEvicted)
+		}
+		return nil // Any other error means that the response has begun and the client has left or is evicted.
+	}
+	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest, api.HeaderPart} {
+		header.Del(name)
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server's link is busy with live deliveries")
+}
