@@ -68,6 +68,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
 - [load-generator](load-generator.md): The load generator
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
+- [low-latency-hls](low-latency-hls.md): Low-Latency HLS
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
@@ -112,12 +113,14 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
 - [serving-leases](serving-leases.md): Serving needs a lease, and a revocation needs evidence
+- [shared-standbys](shared-standbys.md): Standbys that can take a whole region
 - [signed-playback](signed-playback.md): Signed playback URLs
 - [simulator-design](simulator-design.md): How the simulator reaches full scale
 - [slow-partners](slow-partners.md): A slow partner is not a failed one
 - [slow-viewers](slow-viewers.md): Keeping the 6 s promise on a slow link
 - [small-servers](small-servers.md): Raids on small servers
 - [small-stream-replicas](small-stream-replicas.md): A local replica for every small stream, against a nearby holder
+- [spill-forecast](spill-forecast.md): Spill by forecast capacity
 - [spill](spill.md): Spill and displacement across regions
 - [stock-viewer-links](stock-viewer-links.md): The link of a stock viewer, across failures
 - [stored-fixtures](stored-fixtures.md): Stored data is tested with archives of real clusters

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+var (
+	latencyPhaseDuration    = flag.Duration("latency-duration", 6*time.Second, "playback time of each phase of TestPlayersPlayLowLatencyHLS")
+	latencyKeyframeInterval = flag.Duration("latency-keyframes", 2*time.Second, "keyframe interval in TestPlayersPlayLowLatencyHLS")
+)
+
+// takePartCountScript counts the parts that the page has loaded since its last call.
+const takePartCountScript = `((count) => (performance.clearResourceTimings(), count))(
+  performance.getEntriesByType("resource").filter(({name}) => /\/\d+\.\d+\.(ts|m4s)/.test(name)).length)`
+
+// The players are in region-1, and the ingress is in region-0. The test logs the time from the camera to the screen.
+func TestPlayersPlayLowLatencyHLS(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{ServersPerRegion: 3, Ingress: true})
+	target := newIngressStream(t, c, "show").buildURL(c.RTMPURLs[0])
+	stopEncoder := startClockEncoder(t, target, *latencyKeyframeInterval)
+	waitForLiveStream(t, c, "show")
+	entryURL := c.DirectoryURLs[1] + "/hls/show/low-latency.m3u8"
+	pageURLs := map[string]string{"hls.js": serveStockPlayer(t, entryURL)}
+	for name := range libraryPlayerScripts {
+		pageURLs[name] = serveLibraryPlayer(t, name, entryURL)
+	}
+	players := make(map[string]videoPlayer)
+	for name, pageURL := range pageURLs {
+		player := openBrowserPlayer(t, browser, pageURL)
+		player.runScript(clockReaderScript + "void performance.setResourceTimingBufferSize(1e5)")
+		players[name] = player
+	}
+	checkPhase := func(phase string) {
+		waitForPlayback(t, phase+" (start)", players, 3*time.Second)
+		for _, player := range players {
+			player.(browserPlayer).takeClockAges()
+			player.(browserPlayer).runScript("void " + takePartCountScript)
+		}
+		waitForPlayback(t, phase, players, *latencyPhaseDuration)
+		for name, player := range players {
+			partCount, ages := runInWindow(player.(browserPlayer).browserWindow, chromedp.Evaluate[int](takePartCountScript)), player.(browserPlayer).takeClockAges()
+			if partCount == 0 || len(ages) == 0 {
+				t.Fatalf("%s: %s has loaded %d parts and shown %d frames, expected both: %s", phase, name, partCount, len(ages), player.describeState())
+			}
+			t.Logf("%s: %s has a latency of %v, and %v at p99", phase, name, timing.GetQuantile(ages, 0.5), timing.GetQuantile(ages, 0.99))
+		}
+	}
+	checkPhase("join")
+
+	c.RunCommand("drain", waitForAudience(t, c, "show", len(players))[0])
+	checkPhase("move")
+
+	stopEncoder()
+	startClockEncoder(t, target, *latencyKeyframeInterval)
+	checkPhase("new broadcast")
+}
