@@ -29,9 +29,9 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 		func(summary ownership.Summary) int { return summary.StateCount })
 	addGauge("bitlark_ingest_observed_epochs", "Epochs of other servers whose newest assigned number this server keeps.",
 		func(summary ownership.Summary) int { return summary.AssignmentCount })
-	addGauge("bitlark_ingest_stored_segments", "Segments that this server stores.",
+	addGauge("bitlark_ingest_stored_segments", "Log entries that this server stores. An entry is a whole segment, or some of its parts.",
 		func(summary ownership.Summary) int { return summary.EntryCount })
-	addGauge("bitlark_ingest_unrepaired_segments", "Segments of the window that this server lacks, or holds while its partner is lost.",
+	addGauge("bitlark_ingest_unrepaired_segments", "Log entries of the window that this server lacks, or holds while its partner is lost.",
 		func(summary ownership.Summary) int { return summary.UnrepairedCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bitlark_ingest_repair_age_seconds", Help: "Longest time for which one stream has had unrepaired segments on this server."},

@@ -24,7 +24,9 @@ import (
 
 const testPartDuration = 250 * time.Millisecond
 
-func makePartBody(index, partIndex int) []byte { return fmt.Appendf(nil, "<part %d of %d>", partIndex, index) }
+func makePartBody(index, partIndex int) []byte {
+	return fmt.Appendf(nil, "<part %d of %d>", partIndex, index)
+}
 
 // newPartUpload returns the standard part of broadcast "a". trueHeaders get the value true.
 func newPartUpload(index, partIndex int, trueHeaders ...string) *http.Request {
@@ -94,7 +96,9 @@ func TestPartsArriveInAnyOrderAtAnyServer(t *testing.T) {
 		for serverIndex, request := range []*http.Request{
 			newPartUpload(1, 0, api.HeaderLastPart), newPartUpload(0, 2, api.HeaderLastPart), newPartUpload(0, 1), newPartUpload(0, 0, api.HeaderIndependent),
 		} {
-			uploads.Go(func() { c.servers[serverIndex].expectPartSaved(t, request, http.StatusCreated, uint64(2-min(serverIndex, 1))) })
+			uploads.Go(func() {
+				c.servers[serverIndex].expectPartSaved(t, request, http.StatusCreated, uint64(2-min(serverIndex, 1)))
+			})
 			time.Sleep(50 * time.Millisecond)
 		}
 		uploads.Wait()

@@ -1,11 +1,14 @@
 package ownership_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // listServersWithNumber returns the running servers that serve number.
@@ -70,5 +73,41 @@ func TestRestoreCopiesNoSegmentThatItsHoldersRepair(t *testing.T) {
 	}
 	if sim.requireNoViolation(t); len(sim.listServersWithNumber(1)) != 3 {
 		t.Errorf("%d servers store number 1, expected both holders and the former owner", len(sim.listServersWithNumber(1)))
+	}
+}
+
+// The restored record leads the holders to the first part, and nobody to the last one.
+func TestSegmentThatARestoredRecordDividesStaysWholeOnTwoServers(t *testing.T) {
+	sim := newSimulation(1, 1, 8)
+	sim.runFor(15 * time.Second)
+	savePart := func(target *server, index int) {
+		request := newRequest("a", 0)
+		request.Body, request.Part = fmt.Appendf(nil, "a/0:%d.0;", index), &ownership.PartUpload{Index: index, IsLast: index == 1}
+		request.Digest, request.Duration = sha256.Sum256(request.Body), partDuration
+		if outcome := sim.waitForOutcome(target.submitRequest(request)); outcome.Number != 1 {
+			t.Fatalf("part %d = %+v, expected number 1", index, outcome)
+		}
+	}
+	replaceBackup := func() {
+		sim.listHolders()[1].killProcess(time.Hour)
+		sim.runFor(10 * time.Second)
+	}
+	savePart(sim.servers[0], 0)
+	formerBackup := sim.listHolders()[1]
+	replaceBackup()
+	restored, lostHolders := sim.record, sim.listHolders()
+	savePart(sim.servers[0], 1)
+	formerBackup.startProcess()
+	sim.runFor(15 * time.Second)
+	replaceBackup()
+	if sim.listHolders()[1] != formerBackup {
+		t.Fatalf("record = %+v, expected the backup %s", sim.record, formerBackup.member.ID)
+	}
+	lostHolders[0].killProcess(time.Hour)
+	sim.restoreRecord(restored)
+	sim.scheduleEvent(time.Second, sim.repairUnrecorded)
+	sim.runFor(time.Minute)
+	if sim.requireNoViolation(t); len(sim.listServersWithNumber(1)) < 2 {
+		t.Errorf("%d servers store the whole segment, expected at least 2", len(sim.listServersWithNumber(1)))
 	}
 }
