@@ -15,12 +15,13 @@ type tcpSettings struct {
 	congestionControl string
 	// congestionControlErr is why the kernel refuses congestionControl.
 	congestionControlErr error
+	usesTLS              bool
 }
 
 // configureTCP sets s.tcp and registers its metrics. It reports nothing for a listener on loopback, which loses no packets
 // and uses no default route.
 func (s *server) configureTCP(settings config.Server) {
-	s.tcp.congestionControl = settings.CongestionControl
+	s.tcp.congestionControl, s.tcp.usesTLS = settings.CongestionControl, s.publicTLS != nil
 	readInitialWindow := func() float64 { return 0 }
 	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() {
 		readInitialWindow = host.NewInitialWindowReader()
@@ -33,7 +34,12 @@ func (s *server) configureTCP(settings config.Server) {
 }
 
 func (t tcpSettings) applyTo(listener net.Listener) {
-	if socket, isSocket := listener.(syscall.Conn); isSocket && t.congestionControl != "" {
-		_ = congestion.SetAlgorithm(socket, t.congestionControl) // configureTCP has reported a refusal.
+	socket, isSocket := listener.(syscall.Conn)
+	if !isSocket || t.congestionControl == "" {
+		return
+	}
+	// configureTCP has reported a refusal.
+	if congestion.SetAlgorithm(socket, t.congestionControl) == nil && t.congestionControl == congestion.DefaultAlgorithm {
+		congestion.ShortenTailLossRecovery(socket, t.usesTLS)
 	}
 }

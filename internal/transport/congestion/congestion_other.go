@@ -15,3 +15,6 @@ func SetAlgorithmIfDistant(net.Conn, string) {}
 
 // CheckAlgorithm returns nil, as SetAlgorithm does.
 func CheckAlgorithm(string) error { return nil }
+
+// ShortenTailLossRecovery does nothing, as SetAlgorithm does.
+func ShortenTailLossRecovery(syscall.Conn, bool) {}

@@ -51,6 +51,7 @@ type Options struct {
 	Viewers           int           `help:"Background viewers, spread over the streams by a Zipf law." default:"240"`
 	RaidViewers       int           `help:"Viewers that join one more stream, which had none." default:"160"`
 	RaidDuration      time.Duration `help:"Period over which they arrive." default:"10s"`
+	LeaveAfterJoin    bool          `help:"A raid's viewers leave after their first segment, which measures many joins on idle links."`
 	Raids             int           `help:"Consecutive raids, each on a new stream." default:"7"`
 	CongestionControl string        `help:"Congestion control of all senders of both stacks. Default: Bitlark's servers choose theirs, and all others use CUBIC."`
 	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
@@ -230,7 +231,9 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		defer r.mu.Unlock()
 		if lastIndex < 0 && isRaid {
 			r.result.RaidJoins.RecordDuration(now.Sub(arriveAt), 1)
-			time.AfterFunc(time.Until(r.computeLeaveTime(stream)), leave)
+			if time.AfterFunc(time.Until(r.computeLeaveTime(stream)), leave); r.LeaveAfterJoin {
+				leave()
+			}
 		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
 			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
 			r.result.Transfers.RecordDuration(now.Sub(*timed.respondedAt.Load())+linksim.ClientRoundTrip, 1)
