@@ -416,15 +416,11 @@ func TestViewerWhoseLinkSlowsGetsSegmentsOrARefusalInTime(t *testing.T) {
 			f.saveParts(partCount)
 			time.Sleep(maxPartDelay)
 			viewer.rateBps.Store(rateBps)
-			for number := uint64(3); number < 10; number++ {
-				f.saveParts(partCount)
-				viewer.mu.Lock()
-				isRefused := hasSlowLinkRefusal(viewer.retries)
-				// Segment number-3 was saved timeouts.FreshnessBound ago. The last delivery may be followed by a marker in flight.
-				if newest := viewer.deliveries[len(viewer.deliveries)-1].Number; !isRefused && newest+1 < number-3 || number == 6 && !isRefused && newest < 3 {
-					t.Fatalf("at %d bit/s the viewer has segment %d of %d, and the retries %v", rateBps, newest, number, viewer.retries)
-				}
-				viewer.mu.Unlock()
+			f.saveParts(partCount + int(timeouts.FreshnessBound/timeouts.PartDuration))
+			viewer.mu.Lock()
+			defer viewer.mu.Unlock()
+			if newest := viewer.deliveries[len(viewer.deliveries)-1].Number; (newest >= 3) != (rateBps > shapedBitrateBps/4) || newest < 3 && !hasSlowLinkRefusal(viewer.retries) {
+				t.Errorf("at %d bit/s, 6s after the save of segment 3, the viewer has segment %d and the retries %v", rateBps, newest, viewer.retries)
 			}
 		})
 	}
@@ -444,5 +440,23 @@ func TestViewerOfPartsFollowsAMove(t *testing.T) {
 		viewer.expectPosition(t, 5, partCount)
 		viewer.expectNoWaste(t, 5)
 		f.expectViewerCounts(0, 1, 0)
+	})
+}
+
+func TestStreamedResponseEndsBeforeAnAnnouncedSwitch(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		link := f.expectStatus(shapedJoinURL+"?parts=1&offset=0", http.StatusOK).next
+		time.Sleep(time.Millisecond)
+		switchAt := time.Now().Add(1700 * time.Millisecond)
+		f.servers["a"].options.Raids.SetRaids(map[string]api.Raid{shapedStream: {To: "other", SwitchAt: switchAt}})
+		waitForReply := f.sendPartsRequest(link, fastLinkBps)
+		f.saveParts(3)
+		if reply := waitForReply(); reply.err != nil || len(reply.body) != 2*partSize || !reply.endedAt.Before(switchAt) {
+			t.Fatalf("the response has %d bytes and error %v, and ends %v before the switch", len(reply.body), reply.err, switchAt.Sub(reply.endedAt))
+		}
+		due := f.expectStatus(strings.Replace(link, "offset=0", fmt.Sprint("offset=", 2*partSize), 1), http.StatusNoContent)
+		if delay := due.Header().Get(api.HeaderRaidDelay); delay != "0" || !time.Now().Equal(switchAt) {
+			t.Errorf("the 204 has a raid delay of %q, %v after the switch", delay, time.Since(switchAt))
+		}
 	})
 }
