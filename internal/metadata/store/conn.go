@@ -50,6 +50,7 @@ type Conn struct {
 	isExternal bool
 	alarm      alarmState
 	fenceError atomic.Pointer[error]
+	verifiedAt atomic.Pointer[time.Time] // See GetVerificationTime.
 }
 
 // NewConn returns a Conn without connecting. The caller must call Close.
@@ -64,6 +65,7 @@ func NewConn(options Options) (*Conn, error) {
 	}
 	conn.Reads, conn.Writes = newBatcher(conn, ReadAccess), newBatcher(conn, WriteAccess)
 	conn.SetFenceError(ErrHistoryLost)
+	conn.verifiedAt.Store(new(time.Time))
 	return conn, nil
 }
 

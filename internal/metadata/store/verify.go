@@ -125,9 +125,14 @@ func (c *Conn) CommitIfContinued(ctx context.Context, position Position, mode Ac
 		return result, nil
 	}
 	checkpoint, err := decodeCheckpoint(response.Responses[len(operations)-1])
-	c.advancePosition(revision, checkpoint)
+	if c.advancePosition(revision, checkpoint); err == nil {
+		c.verifiedAt.Store(&startedAt)
+	}
 	return result, err
 }
+
+// GetVerificationTime returns the start of the transaction that has last confirmed and advanced the position, or the zero Time.
+func (c *Conn) GetVerificationTime() time.Time { return *c.verifiedAt.Load() }
 
 func (c *Conn) GetWriter() Writer {
 	return Writer{ID: uint64(c.bootID), NumberFloor: c.GetPosition().Generation.NumberFloor}
