@@ -14,6 +14,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
@@ -60,8 +61,8 @@ func reportUsage(b *testing.B, c *testcluster.Cluster, prefix string, duration t
 	b.ReportMetric(0, "ns/op")
 }
 
-// startLargeFleet fits a fleet into 12 cores: each region has one directory node, each server has one processor,
-// and the servers start in batches.
+// startLargeFleet fits a fleet into 12 cores: each region has one directory node, and the servers start in batches,
+// with one processor each and below etcd's priority. Otherwise a start starves etcd, whose expired leases add to the load.
 func startLargeFleet(b *testing.B, regionCount, serversPerRegion int) *testcluster.Cluster {
 	const batchSize = 100
 	c := testcluster.Start(b, testcluster.Options{Regions: regionCount})
@@ -71,6 +72,8 @@ func startLargeFleet(b *testing.B, regionCount, serversPerRegion int) *testclust
 		for region := range regionCount {
 			ids = append(ids, fmt.Sprintf("server-%d-%d", region, index))
 			c.DefineNode(ids[len(ids)-1], fmt.Sprintf("server-%d-0", region))
+			added := &c.Nodes[len(c.Nodes)-1]
+			added.Argv = append([]string{"nice", "-n", "10"}, added.Argv...)
 		}
 	}
 	for batch := range slices.Chunk(ids, batchSize) {
@@ -107,9 +110,9 @@ func BenchmarkLargeRoster(b *testing.B) {
 		b.Run(fmt.Sprint("servers=", serverCount), func(b *testing.B) {
 			c := testcluster.Start(b, testcluster.Options{Regions: 1})
 			secrets, secretsErr := config.ReadSecretFile("secret-file", c.GetFlag(etcdID, "secret-file"))
-			identity, identityErr := secrets.NewClusterTLS()
-			etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.GetFlag(etcdID, "client-url")}, TLS: identity})
-			if err = errors.Join(secretsErr, identityErr, err); err != nil {
+			options := (&metadatatest.Etcd{Secrets: secrets, Endpoints: []string{c.GetFlag(etcdID, "client-url")}}).NewOptions(b, cluster.Member{})
+			etcd, err := store.NewConn(store.Options{Endpoints: options.Endpoints, TLS: options.TLS, Dial: options.Dial, Logger: options.Logger})
+			if err = errors.Join(secretsErr, err); err != nil {
 				b.Fatal(err)
 			}
 			defer etcd.Close()
@@ -119,8 +122,8 @@ func BenchmarkLargeRoster(b *testing.B) {
 					ID: cluster.NodeID(id), Role: cluster.RoleServer, Region: fmt.Sprint("region-", index%regionCount), BootID: cluster.BootID(rand.Uint64()),
 					PeerAddress: "127.0.0.1:1", PublicURL: "https://" + id + ".invalid", FailureDomain: id, CapacityBps: 25e9,
 				}
-				_, err := etcd.Txn(b.Context()).Then(
-					clientv3.OpPut(store.MemberPrefix+id, store.EncodeValue(member)), clientv3.OpPut(store.LeasePrefix+id, store.EncodeValue(member.BootID))).Commit()
+				_, err := etcd.CommitOperations(b.Context(),
+					clientv3.OpPut(store.MemberPrefix+id, store.EncodeValue(member)), clientv3.OpPut(store.LeasePrefix+id, store.EncodeValue(member.BootID)))
 				return err
 			}
 			var writes errgroup.Group
