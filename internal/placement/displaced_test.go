@@ -103,9 +103,10 @@ func TestRestartedServerAdmitsItsFormerViewersFirst(t *testing.T) {
 	f.checkTarget(RouteRequest{}, server.id)
 }
 
-func TestSpilledDisplacedViewerLeavesARegionThatTurnedItAway(t *testing.T) {
+func TestSpilledDisplacedViewerLeavesANearlyFullRegionThatTurnedItAway(t *testing.T) {
 	f := newFixture(t, 2, DefaultSettings())
 	f.addSummary("far", 100)
+	f.servers[1].slotCount = 200 // Below overflowReserveShare.
 	f.advanceTime(PlanInterval)
 	request := RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, Region: "near", ExcludedServer: f.servers[0].id}
 	f.checkTarget(request, f.servers[1].id)

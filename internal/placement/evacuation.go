@@ -12,6 +12,9 @@ const (
 	// The viewers of a degraded region are shared by the nearest regions that together have
 	// evacuationServerRatio times its servers, so each server gains a fraction of a server's viewers.
 	evacuationServerRatio = 5
+	// overflowReserveShare of a server's capacity must be free before it gets a viewer that another standby has turned
+	// away. Its own share of the failed region may not have arrived yet, and the viewer has few redirects left.
+	overflowReserveShare = 0.1
 	// lastSummaryLifetime is how long an isolated node spends the last summaries that it received.
 	// It covers the time in which the region's servers give up their viewers.
 	lastSummaryLifetime = 10 * time.Second
@@ -33,12 +36,9 @@ func (l *lookup) mayBeCutOff() bool {
 	return l.policy.offersExpireAt.Load() != 0 && len(l.listRegions()) > 2 && !l.isHeldForDisplacedViewers()
 }
 
-// isOverflowOfSilentRegion reports whether a full server of this region has turned away a viewer whose
-// own region sends no summaries. All viewers of that region have their standby server here.
-func (l *lookup) isOverflowOfSilentRegion() bool {
-	regions := l.listRegions()
-	return l.countSkippedRegions(regions) > 1 && regions[0].getOffer(l.now) == nil
-}
+// isOverflowOfStandby reports whether a full server of this region has turned away a displaced viewer of another.
+// The rest of that region's viewers are probably arriving at their standbys, here and in the neighboring regions.
+func (l *lookup) isOverflowOfStandby() bool { return l.countSkippedRegions(l.listRegions()) > 1 }
 
 // routeEvacuatedViewer returns a server of another region for a displaced viewer of a degraded or silent
 // region, or "". All of the region's viewers arrive within seconds, so it spreads them over
@@ -53,7 +53,7 @@ func (l lookup) routeEvacuatedViewer() cluster.NodeID {
 	}
 	var offers []*regionOffer
 	sharingServerCount, evacuatedServerCount := 0, len(l.topology.roster.ListMembers(cluster.RoleServer, l.listRegions()[0].name))
-	for _, region := range l.listRegions() {
+	for _, region := range l.listRegions()[min(l.countSkippedRegions(l.listRegions()), 1):] {
 		if offer := region.getOffer(l.now); offer != nil && offer.newViewerFreeBps > 0 {
 			offers = append(offers, offer)
 			if sharingServerCount < evacuationServerRatio*max(evacuatedServerCount, 1) {

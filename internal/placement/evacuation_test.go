@@ -131,3 +131,18 @@ func TestFullRegionWithoutSummariesSendsViewersToOtherDirectories(t *testing.T) 
 	f.checkTarget(RouteRequest{Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id}, "near-directory", "far-directory")
 	f.checkTarget(RouteRequest{Forwarded: true}, "")
 }
+
+func TestOverflowOfAStandbyStaysAtAServerWithAmpleCapacity(t *testing.T) {
+	f := newFixture(t, 2, DefaultSettings())
+	f.addSummary("near", 3000) // The last summary before the viewer's region has failed.
+	f.addSummary("far", 3000)
+	f.servers[0].refusedCount++
+	f.advanceTime(PlanInterval)
+	request := RouteRequest{Region: "near", Kind: ViewerDisplaced, ViewerID: 1, ExcludedServer: f.servers[0].id}
+	f.checkTarget(request, f.servers[1].id)
+	f.servers[1].slotCount = 200 // With the slots for displaced viewers, 7.5% of its capacity.
+	f.advanceTime(PlanInterval)
+	for request.ViewerID = 3; request.ViewerID < 20; request.ViewerID += 2 {
+		f.checkTarget(request, "far-server")
+	}
+}

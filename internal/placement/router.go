@@ -92,7 +92,14 @@ func (l *lookup) chooseTarget() Decision {
 	case ViewerDisplaced:
 		recent := &l.policy.recentViewers[l.ViewerID%recentViewerCount]
 		l.repeated = recent.Swap(l.ViewerID) == l.ViewerID
-		if l.policy.degraded.Load() || l.isOverflowOfSilentRegion() {
+		isOverflow := l.isOverflowOfStandby()
+		if isOverflow && !l.policy.degraded.Load() {
+			l.mode.reserveShare = overflowReserveShare
+			if decision := l.routeInRegion(); decision.Target != "" {
+				return decision
+			}
+		}
+		if isOverflow || l.policy.degraded.Load() {
 			if target := l.routeEvacuatedViewer(); target != "" {
 				return Decision{Target: target}
 			}
