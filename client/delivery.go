@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -65,13 +66,14 @@ func parseDeliveryHeaders(header http.Header) (Delivery, error) {
 	return delivery, err
 }
 
-// readDelivery reads the content of a 200 response from body.
-func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
+// readDelivery reads the content of a 200 response, which follows prefix, from body.
+func readDelivery(response *http.Response, prefix []byte, body *bodyReader) (Delivery, error) {
 	delivery, err := parseDeliveryHeaders(response.Header)
 	if err != nil {
 		return Delivery{}, err
 	}
-	if delivery.Body, err = readSegmentBody(body, response.ContentLength); err != nil {
+	body.number = delivery.Number
+	if delivery.Body, err = readSegmentBody(body, prefix); err != nil {
 		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
 	}
 	delivery.Digest = sha256.Sum256(delivery.Body)
@@ -81,17 +83,17 @@ func readDelivery(response *http.Response, body io.Reader) (Delivery, error) {
 	return delivery, nil
 }
 
-func readSegmentBody(body io.Reader, contentLength int64) ([]byte, error) {
-	if contentLength > maxSegmentBytes {
-		return nil, fmt.Errorf("body has %d bytes, expected at most %d", contentLength, maxSegmentBytes)
+func readSegmentBody(body *bodyReader, prefix []byte) ([]byte, error) {
+	if body.contentLength > maxSegmentBytes {
+		return nil, fmt.Errorf("body has %d bytes, expected at most %d", body.contentLength, maxSegmentBytes)
 	}
-	if contentLength >= 0 {
-		content := make([]byte, contentLength)
-		_, err := io.ReadFull(body, content)
-		return content, err
+	if body.contentLength >= 0 {
+		body.segment = make([]byte, int64(len(prefix))+body.contentLength)
+		_, err := io.ReadFull(body, body.segment[copy(body.segment, prefix):])
+		return body.segment, err
 	}
 	// A body that is truncated at the limit fails the digest check.
-	return io.ReadAll(io.LimitReader(body, maxSegmentBytes))
+	return io.ReadAll(io.MultiReader(bytes.NewReader(prefix), io.LimitReader(body, maxSegmentBytes)))
 }
 
 func parseGap(value string) (Gap, error) {

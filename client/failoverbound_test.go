@@ -4,12 +4,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -22,11 +22,15 @@ func newRateLimitedNode(transferTime time.Duration, withheldByteCount int) fakeN
 			return nil, err
 		}
 		content, err := io.ReadAll(response.Body)
+		offset, _ := strconv.Atoi(request.URL.Query().Get(api.QueryOffset)) // An absent parameter gives 0.
+		if response.ContentLength = int64(len(content) - offset); offset > 0 {
+			response.Header.Set(api.HeaderOffset, strconv.Itoa(offset))
+		}
 		reader, writer := io.Pipe()
 		response.Body = reader
 		go func() {
 			ctx := request.Context()
-			for index := 0; index < len(content)-withheldByteCount && timing.SleepFor(ctx, transferTime/time.Duration(len(content))); index++ {
+			for index := offset; index < len(content)-withheldByteCount && timing.SleepFor(ctx, transferTime/time.Duration(len(content))); index++ {
 				_, _ = writer.Write(content[index : index+1]) // It fails only if the viewer has closed the body.
 			}
 			if withheldByteCount > 0 {
@@ -50,13 +54,9 @@ func TestViewerOnAnAdequateLinkStaysFreshAcrossAPauseOfItsServer(t *testing.T) {
 		})
 		return elapsed
 	}
-	if elapsed := measureDeliveryTime(time.Second); elapsed > timeouts.FreshnessBound {
-		t.Fatalf("the segment took %v at twice the bitrate, expected at most %v", elapsed, timeouts.FreshnessBound)
-	}
-	elapsed := measureDeliveryTime(1800 * time.Millisecond)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if elapsed > timeouts.FreshnessBound {
-			t.Errorf("the segment took %v, expected at most %v", elapsed, timeouts.FreshnessBound)
+	for _, transferTime := range []time.Duration{400 * time.Millisecond, time.Second, 1800 * time.Millisecond, 2 * time.Second} {
+		if elapsed := measureDeliveryTime(transferTime); elapsed > timeouts.FreshnessBound {
+			t.Errorf("a segment of %v took %v, expected at most %v", transferTime, elapsed, timeouts.FreshnessBound)
 		}
-	})
+	}
 }

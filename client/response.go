@@ -34,8 +34,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		if err = cmp.Or(err, current.request.Context().Err()); err == nil && isStreamed {
 			delivery, hasBody, err = current.readStreamedBody(response)
 		} else if err == nil && hasBody {
-			current.body = bodyReader{attempt: current, content: response.Body, contentLength: response.ContentLength}
-			delivery, err = readDelivery(response, &current.body)
+			delivery, err = current.readWholeBody(response)
 		}
 	})
 	defer v.responseMu.Unlock()
@@ -70,6 +69,9 @@ type bodyReader struct {
 	content io.Reader
 	// contentLength is -1 if unknown.
 	contentLength int64
+	// segment is the buffer of the segment number, which ends with the content. It is nil if contentLength is unknown.
+	segment []byte
+	number  uint64
 
 	firstReadAt               time.Duration
 	firstByteCount, byteCount int
@@ -88,6 +90,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 			}
 			r.byteCount += length
 			r.attempt.viewer.lastTransfer = r.measureTransfer(now)
+			r.keepReceivedBytes()
 			r.attempt.viewer.policy.RecordProgress(now, id)
 		})
 	}

@@ -153,6 +153,7 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 		query.Del(api.QueryForwarded)
 		query.Del(api.QueryAfter)
 		query.Del(api.QueryNewest)
+		query.Del(api.QueryOffset)
 	}
 	if s.lastNumber != 0 {
 		query.Set(api.QueryAfter, strconv.FormatUint(s.lastNumber, 10))
@@ -168,6 +169,8 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 	}
 	if options.OnPart != nil {
 		query.Set(api.QueryParts, "1")
+	}
+	if options.OnPart != nil || s.getOffset() > 0 {
 		query.Set(api.QueryOffset, strconv.Itoa(s.getOffset()))
 	}
 	if options.Region != "" {

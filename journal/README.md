@@ -9,6 +9,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [address-share](address-share.md): The share of one client address
 - [admission-budgets](admission-budgets.md): Admission budgets
 - [announced-raids](announced-raids.md): Announced raids
+- [backbone](backbone.md): Sources and backups on a backbone with limits
 - [background-bandwidth](background-bandwidth.md): Bandwidth for window fetches and repair
 - [background-cost](background-cost.md): What a server costs without viewers
 - [backlog-after-faults](backlog-after-faults.md): A backlog after a fault
@@ -104,6 +105,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [restart-numbering](restart-numbering.md): Numbering after both holders restart
 - [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
 - [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
+- [resumed-bodies](resumed-bodies.md): Resuming a broken body
 - [retry-budget](retry-budget.md): The viewer's retry budget
 - [review-of-limits-and-replaced-tests](review-of-limits-and-replaced-tests.md): Review of the limits and the replaced tests
 - [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises

@@ -92,7 +92,7 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 // openPoll leaves the Session open only if it returns nil.
 func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
-		p.after, p.parts.offset = 0, 0 // The number belongs to the previous stream.
+		p.after, p.parts.offset, p.resumeOffset = 0, 0, 0 // The number belongs to the previous stream.
 	}
 	// Without chunks, as over HTTP/1.0, an aborted body would look complete.
 	p.streamed.isRefused = request.Method != http.MethodGet || !request.ProtoAtLeast(1, 1)
@@ -205,6 +205,10 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	if hasGap || p.body.Discontinuity || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
+	if offset := p.getOmittedBytes(p.body); offset > 0 {
+		header[api.HeaderOffset] = []string{strconv.Itoa(offset)}
+		p.body = &segment.Segment{Info: p.body.Info, SavedAt: p.body.SavedAt, Body: p.body.Body[offset:]}
+	}
 	chunkDeadline := transfer.Deadline
 	transfer.PrepareHeaders = func(startAt time.Time) time.Time {
 		p.commitResponse(header, p.body.Number)
@@ -222,6 +226,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 // leaves no slot here, and takes none from another server. sentNumber is 0 for a 204.
 func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
 	next := p.SessionRequest
+	next.resumeOffset = 0
 	if next.Token, next.Hops = p.SignToken(), 0; sentNumber != 0 {
 		next.after, next.parts.offset = sentNumber, 0
 	}

@@ -136,7 +136,7 @@ func describeSegment(described *segment.Segment) selection.Candidate {
 func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint64, switchAt time.Time) {
 	newest := proven.GetNewest()
 	state := selection.State{
-		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: describeSegment(newest),
+		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: p.describeRemainder(newest),
 		BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
 	}
 	var limited selection.Estimate
@@ -149,7 +149,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	var successor *segment.Segment
 	if state.IsBehind && !p.isFirst {
 		if successor = p.findSuccessor(ctx, proven.Snapshot, after); successor != nil {
-			state.Successor, state.FollowsJump = describeSegment(successor), successor.Number > after+1
+			state.Successor, state.FollowsJump = p.describeRemainder(successor), successor.Number > after+1
 		}
 	}
 	if !p.isFirst && p.grantedBytes == 0 {

@@ -99,6 +99,7 @@ type Exchange struct {
 	digestHeader string
 	// isStreamed is true if the response has the header with offset, and mayEndEarly if the request has that parameter.
 	isStreamed, mayEndEarly bool
+	asksForParts            bool
 	offset                  int
 }
 

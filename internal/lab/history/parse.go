@@ -36,6 +36,7 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 		exchange.Kind = KindLeave
 	default:
 		exchange.parseLiveQuery(request.URL.RawQuery)
+		exchange.asksForParts = strings.Contains("&"+request.URL.RawQuery, "&"+api.QueryParts+"=1")
 		exchange.mayEndEarly = strings.Contains("&"+request.URL.RawQuery, "&"+api.QueryOffset+"=")
 	}
 	return exchange, true
@@ -48,7 +49,7 @@ func (e *Exchange) parseHeaders(response *http.Response) {
 		e.Number, e.Gap = parseNumber(header.Get(api.HeaderSegment)), parseGap(header)
 		e.Discontinuity = header.Get(api.HeaderDiscontinuity) == "1"
 		e.Server, e.digestHeader = header.Get(api.HeaderServer), header.Get(api.HeaderDigest)
-		e.isStreamed, e.offset = header[api.HeaderOffset] != nil, int(parseNumber(header.Get(api.HeaderOffset)))
+		e.isStreamed, e.offset = e.asksForParts && header[api.HeaderOffset] != nil, int(parseNumber(header.Get(api.HeaderOffset)))
 	case e.Status == http.StatusServiceUnavailable:
 		e.HasRetryHint = hasRetryHint(header)
 	}

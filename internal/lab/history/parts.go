@@ -82,6 +82,21 @@ func (h *heldBytes) joinResponse(e *Exchange, body []byte, isComplete bool, trai
 	}
 }
 
+// joinBrokenBody returns body after the bytes that its response omits, and keeps the longest result. An omission of bytes that the viewer
+// lacks gives a wrong digest.
+func (h *heldBytes) joinBrokenBody(e *Exchange, body []byte) []byte {
+	if len(body) == 0 { // The client may have canceled it for another response.
+		return body
+	}
+	if h.stream != e.Stream || h.number != e.Number {
+		*h = heldBytes{stream: e.Stream, number: e.Number}
+	}
+	if body = slices.Concat(h.body[:min(e.offset, len(h.body))], body); len(body) > len(h.body) {
+		h.body = body
+	}
+	return body
+}
+
 // recordParts checks the parts of a live exchange, whether or not it has completed their segment.
 func (v *Viewer) recordParts(exchange *Exchange) {
 	state, session := v.recorder.state, &v.session

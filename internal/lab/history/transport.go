@@ -33,6 +33,11 @@ func (v *Viewer) WrapTransport(base http.RoundTripper) http.RoundTripper {
 		v.recorder.observeBody(response, started.Timing, func(body []byte, timing Timing, isComplete bool) {
 			finished := started
 			finished.Timing = timing
+			if !finished.asksForParts && finished.Kind == KindLive && finished.Status == http.StatusOK && (finished.offset > 0 || !isComplete) {
+				v.recorder.mu.Lock()
+				body = v.held.joinBrokenBody(&finished, body)
+				v.recorder.mu.Unlock()
+			}
 			if !finished.isStreamed {
 				finished.parseBody(body, isComplete)
 			}

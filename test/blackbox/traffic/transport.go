@@ -7,8 +7,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -21,6 +23,7 @@ var (
 
 // recordingTransport stores every exchange of one client. It is safe for concurrent use.
 type recordingTransport struct {
+	brokenResponse atomic.Pointer[response]
 	*recorder
 	// clientContext ends with the client. A request that fails after that is recorded as canceled.
 	clientContext context.Context
@@ -78,6 +81,7 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	exchange.LastByteAt = exchange.HeadersAt
 	parseHeaders(body.result, httpResponse)
 	t.tokens.addToken(body.result.nextURL, exchange.StartedAt)
+	body.offset, _ = strconv.Atoi(httpResponse.Header.Get("Bitlark-Offset")) // An absent header gives 0.
 	body.source, body.contentLength, httpResponse.Body = httpResponse.Body, httpResponse.ContentLength, body
 	if exchange.Status != http.StatusOK || exchange.Kind == history.KindUpload {
 		// A client may close such a body unread, which is no failure of the exchange.
@@ -91,6 +95,20 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	return httpResponse, nil
 }
 
+// joinBrokenBody prepends offset bytes of the client's longest broken body of the same segment. A wrong offset then shows as a wrong digest.
+func (t *recordingTransport) joinBrokenBody(result *response, offset int, isBroken bool) {
+	var held []byte
+	if previous := t.brokenResponse.Load(); previous != nil && previous.Stream == result.Stream && previous.Number == result.Number {
+		held = previous.body
+	}
+	if offset > 0 {
+		result.body = slices.Concat(held[:min(offset, len(held))], result.body)
+	}
+	if isBroken && len(result.body) > len(held) {
+		t.brokenResponse.Store(result)
+	}
+}
+
 // recordingBody records the exchange when a response body ends.
 type recordingBody struct {
 	transport      *recordingTransport
@@ -98,7 +116,9 @@ type recordingBody struct {
 	result         *response
 	source         io.ReadCloser
 	contentLength  int64
-	finishOnce     sync.Once
+	// offset is the length of the prefix that the response omits.
+	offset     int
+	finishOnce sync.Once
 }
 
 func (b *recordingBody) Read(buffer []byte) (int, error) {
@@ -125,6 +145,9 @@ func (b *recordingBody) finishExchange(err error) error {
 	b.finishOnce.Do(func() {
 		result := b.result
 		result.FinishedAt = b.transport.getOffset()
+		if result.Kind == history.KindLive && result.Status == http.StatusOK {
+			b.transport.joinBrokenBody(result, b.offset, err != nil)
+		}
 		if err != nil {
 			result.Error, result.Canceled = err.Error(), b.transport.clientContext.Err() != nil
 		} else {
