@@ -20,10 +20,11 @@ const relayTimeout = time.Minute
 func waitForExplanation(t *testing.T, c *testcluster.Cluster, region, pattern string) {
 	t.Helper()
 	testwait.WaitUntil(t, relayTimeout, func() error {
-		if output, err := c.NewCommand("explain", "relayed", "--region="+region).CombinedOutput(); err != nil || !regexp.MustCompile(pattern).Match(output) {
-			return fmt.Errorf("bitlark explain = %v, %s; expected %q", err, output, pattern)
+		output, err := c.NewCommand("explain", "relayed", "--region="+region).CombinedOutput()
+		if !regexp.MustCompile(pattern).Match(output) {
+			return fmt.Errorf("bitlark explain printed %s, expected %q", output, pattern)
 		}
-		return nil
+		return err
 	})
 }
 
