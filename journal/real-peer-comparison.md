@@ -141,3 +141,27 @@ redirects at a raid's start, **but not the tail**: p99 was 316 ms against HAProx
 
 All three shrink with the server's size. HAProxy has no admission, balances each request, and fills its caches over unlimited links.
 Half of its p99 is below the 225 ms of an idle join, so no server can meet the target of 2x against viewers that poll like stock players.
+
+## With BBR
+
+Measured at `ef82525e` on 8 cores for each run, with seeds 21 to 23 and three raids, and 1.4 to 3.3% of late packets. The viewers of both stacks hedge their dials.
+[Performance](../docs/performance.md#real-tcp) has the table. With BBR and a window of 64 for both, Bitlark's p99 without loss is 287 to 313 ms, and the peer's 257 to 280. So **the peer still joins faster**.
+With CUBIC and 32 they were 316 to 325 and 267 to 278. Even as packaged, with a median of 255 against 220, the peer has the lower p99: 264 to 275 against 306 to 335.
+
+One traced run at half the size, before the refund below, had 320 joins. Its 18 slowest, from 276 to 352 ms:
+
+| Joins | Cause | Extra time |
+|---|---|---|
+| 6 | A redirect in a raid's first 1.2 s, because the entry server had no move credits | 70 ms |
+| 5 | The first copy, which shares its source's link with live bodies | 55 to 80 ms |
+| 4 | The entry server was full, in the raid's last 1.5 s | 75 ms |
+| 3 | A queue on the server's link | 60 ms |
+
+A raid's first viewers look like turnover, so each cost its server 8 credits, which a fleet this small earns in two minutes. A surge now refunds them.
+Simulated, that adds 0 to 1.4% of copies and changes no p99 (`many-small-servers`, `raid-chain`, `channel-surfing`). Its own gain on real TCP was not measured, and is small: such a join then waits for a first copy instead.
+
+The rest follows from the test bed. Six of eight servers each need a first copy, so up to 4% of a raid of 160 wait for one: 30 ms on an idle link of 400 Mbit/s, and the p99 is among them.
+The peer's caches fill over unshaped links and stream as they fill, and HAProxy hides a cache's queue behind the viewer's slow start. Two changes would close the gap, and I built neither:
+
+- Sending a copy's first bytes before its last has arrived. At 25 Gbit/s it gains 0.5 ms, and the integrity check would come after the delivery.
+- Serving a first segment from the reserve for displaced viewers. That reserve is two or three slots here, and a promise depends on it.
