@@ -71,9 +71,21 @@ func TestPromisesOfParts(t *testing.T) {
 	fetchWhole := func(content Content) func(*scenario) {
 		return func(s *scenario) { s.fetchSegment(9, 2, http.StatusOK, content) }
 	}
+	// The last part of segment 2 is sent before segment 1 is whole at second 2.
+	newSaveScript := func(savedAt float64) func(*scenario) {
+		return func(s *scenario) {
+			s.acknowledgeParts(1, 1, 4)
+			s.publisher.RecordUpload(Upload{
+				Timing: Timing{SentAt: getTime(1), FinishedAt: getTime(savedAt)}, Stream: testStream, BroadcastID: "first", Index: 1,
+				Content: identifyTestPart(2, 3), Status: http.StatusCreated, Number: 2,
+			})
+		}
+	}
 	threeParts := newEarlyEnd(3.6, 2, 2)
 	marked := modifyExchange(newPartDelivery(6.2, 3, 3), func(e *Exchange) { e.Gap, e.Discontinuity = Gap{2, 2}, true })
 	runScenarios(t, []scenarioTest{
+		{"sent while the broadcast starts", newSaveScript(3.9), nil},
+		{"saved late", newSaveScript(4), expectOne(ClauseSaveDelayed)},
 		{"parts, then the whole", newScript(fetchWhole(identifyTestPart(2, 3)), threeParts, newPartDelivery(4.1, 2, 3)), nil},
 		{"abandoned with a marker", withFault(4, 5, true, newScript(fetchPart(9, 2, http.StatusOK, identifyTestPart(2, 2)), threeParts, marked)), nil},
 		{"fetch of a part that nobody had", newScript(fetchPart(9, 3, http.StatusGone, 0), threeParts), nil},

@@ -34,6 +34,9 @@ func (r *Recorder) validateSaveTime(attempt Upload, id uploadID) {
 	}
 	previous := r.state.streams[attempt.Stream].segments[current.number-1]
 	isRunning := previous != nil && previous.flags&flagAcknowledged != 0 && previous.upload.broadcastHash == id.broadcastHash
+	if _, _, isPart := attempt.Content.splitContent(); isPart && isRunning { // A whole upload cannot start before that either.
+		current.sentAt = timing.GetLater(current.sentAt, previous.availableAt.toTime())
+	}
 	if saveTime := current.acknowledgedAt.Sub(current.sentAt); isRunning && saveTime >= segmentDuration {
 		current.isReported = true
 		r.state.reportViolation(Violation{Clause: ClauseSaveDelayed, At: current.acknowledgedAt.UTC(), Stream: attempt.Stream, Number: current.number},
