@@ -57,6 +57,7 @@ func selectTransport(transport http.RoundTripper) http.RoundTripper {
 func selectPublisherTransport(transport http.RoundTripper) http.RoundTripper {
 	selected := selectTransport(transport)
 	if rotating, isRotating := selected.(rotatingTransport); isRotating && transport == nil {
+		rotating.MaxIdleConnsPerHost = api.MaxPartsInFlight // Parts are acknowledged in batches, and a new connection starts slowly.
 		dial := rotating.rotation.dial
 		rotating.rotation.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := dial(ctx, network, address)

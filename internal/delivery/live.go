@@ -50,8 +50,6 @@ type poll struct {
 	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
 	refuseAt time.Time
 	streamed streamedBody
-	// headerDeadline is the result of getHeaderDeadline.
-	headerDeadline time.Time
 	// linkValue and timeoutValue save the allocation of two header values.
 	linkValue, timeoutValue [1]string
 }
@@ -185,7 +183,7 @@ func (s *Service) setLiveHeaders(header http.Header) {
 func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	header := writer.Header()
 	transfer := egress.Transfer{
-		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.headerDeadline, ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
+		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHeaderDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
 	}
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)

@@ -25,8 +25,7 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		if err != nil {
 			return wait, err
 		}
-		p.headerDeadline = p.getHeaderDeadline(proven.Snapshot)
-		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.headerDeadline, p.deferredUntil), proven.expiresAt
+		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHeaderDeadline(), p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (p.after > 0 || !proven.Ended)
 		// The viewer lacks a segment for which it has no credit. Only a later one can carry the marker.
 		isWithheld := !hasNext && newest != nil && newest.Number > p.after && (p.after > 0 || !proven.Ended)
@@ -75,13 +74,18 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 			if p.waitForCredit(ctx, limit, newest) {
 				continue
 			}
-			var maySend bool
+			maySend, isLate := p.isFirst, false
 			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes && (p.isFirst || !p.borrowLinkTime(p.body)); !p.isOversized {
-				maySend = p.isFirst || p.waitForCapacity(ctx, len(p.body.Body), proven.Location.BitrateBps, limit)
+				if !maySend {
+					maySend, isLate = p.waitForCapacityUntil(ctx, len(p.body.Body), proven.Location.BitrateBps, limit, p.getHeaderDeadline())
+				}
 			} else if maySend, err = p.waitForSpareCapacity(ctx, limit); err != nil {
 				return egress.Wait{}, err
 			}
-			if maySend && p.claimBody() {
+			if isLate {
+				p.body = nil
+			}
+			if isLate || maySend && p.claimBody() {
 				return wait, nil
 			}
 			continue

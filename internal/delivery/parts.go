@@ -86,12 +86,27 @@ func (p *poll) awaitsParts(proven provenSnapshot) bool {
 	return !p.streamed.isRefused && proven.GetNewest().Number <= p.after && proven.Open.GetNumber() <= p.after+1
 }
 
-// getHeaderDeadline returns when a viewer without a body to receive gets its headers. One that expects parts then suspects its server.
-func (p *poll) getHeaderDeadline(snapshot *replica.Snapshot) time.Time {
-	if newest := snapshot.GetNewest(); p.parts.mayEndEarly && !p.isFirst && (snapshot.Open != nil || newest != nil && newest.PartCount > 0) {
+// getHeaderDeadline returns when the response must have begun. After a streamed one, the viewer soon suspects a silent server.
+func (p *poll) getHeaderDeadline() time.Time {
+	if p.parts.mayEndEarly && p.followsStreamed {
 		return p.receivedAt.Add(timeouts.PartHoldTime)
 	}
 	return p.getHoldDeadline()
+}
+
+// waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by silentUntil. isLate is true if
+// neither spare capacity nor the viewer's reserved rate has covered size bytes by then.
+func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, silentUntil time.Time) (maySend, isLate bool) {
+	var readyAt time.Time
+	p.slot.applyUpdate(func(served *slot) { readyAt = served.allowance.GetReadyTime() })
+	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(silentUntil, time.Now())) {
+		return p.waitForCapacity(ctx, size, rateBps, limit), false
+	}
+	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, silentUntil) != nil {
+		return false, true
+	}
+	p.grantedBytes = size
+	return true, false
 }
 
 func findSegment(snapshot *replica.Snapshot, number uint64) *segment.Segment {
@@ -131,7 +146,13 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 		if len(pending) > p.getMaxLiveBytes() {
 			return p.endEarly(writer)
 		}
-		if !p.waitForCapacity(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime)) {
+		silentUntil := p.getHeaderDeadline()
+		if body.hasBegun {
+			silentUntil = body.writtenAt.Add(timeouts.PartHoldTime)
+		}
+		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), silentUntil); isLate {
+			return p.endEarly(writer)
+		} else if !maySend {
 			p.grantedBytes = 0
 			continue
 		}
@@ -222,13 +243,14 @@ func (p *poll) setStreamedHeaders(header http.Header, info segment.Info, isWhole
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	p.commitResponse(header, info.Number)
+	p.slot.applyUpdate(func(served *slot) { served.followsStreamed = true })
 }
 
 // endEarly ends a response whose segment is not whole. A viewer that could take it for whole loses its connection.
 func (p *poll) endEarly(writer http.ResponseWriter) (wait egress.Wait) {
 	p.slot.applyUpdate(func(served *slot) { served.streamedUntil = p.streamed.bytePosition })
 	switch {
-	case !p.streamed.hasBegun: // The replica has changed since chooseParts.
+	case !p.streamed.hasBegun: // The replica has changed since chooseParts, or the link is full.
 		p.writeNoContent(writer)
 	case p.parts.mayEndEarly:
 		p.service.metrics.streamedResponses.WithLabelValues("early").Inc()

@@ -460,3 +460,21 @@ func TestStreamedResponseEndsBeforeAnAnnouncedSwitch(t *testing.T) {
 		}
 	})
 }
+
+func TestViewerThatCatchesUpOnAFullLinkHearsFromItsServerInTime(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		viewer := f.startViewer()
+		f.saveParts(1)
+		time.Sleep(maxPartDelay)
+		// A backlog has used the viewer's allowance, and other viewers leave no spare capacity.
+		server := f.servers["a"]
+		for _, served := range server.slots.slots.Range {
+			served.(*slot).applyUpdate(func(served *slot) { served.allowance.ChargeBody(time.Now(), 3*shapedSegmentSize/2, shapedBitrateBps) })
+		}
+		server.options.Scheduler.ChargeBytes(2 * 100 * shapedBitrateBps / 8)
+		f.saveParts(3*partCount - 1)
+		if viewer.expectPosition(t, 4, partCount); len(viewer.retries) > 0 {
+			t.Errorf("the viewer has retried after %v", viewer.retries)
+		}
+	})
+}

@@ -67,6 +67,8 @@ type viewerProgress struct {
 	replayedUntil time.Time
 	// streamedUntil is where the latest streamed response has ended. Its continuation is no repeat.
 	streamedUntil bytePosition
+	// followsStreamed is true from the headers of a streamed response until the next request has read it.
+	followsStreamed bool
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
 	// lostKeys identify the repetition of the latest request, while its body is incomplete at its deadline.

@@ -22,7 +22,7 @@ func (p *poll) loadProgress() error {
 	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused && p.after > 0:
 		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
 	}
-	p.viewerProgress, p.slot.lostKeys = p.slot.viewerProgress, nil
+	p.viewerProgress, p.slot.lostKeys, p.slot.followsStreamed = p.slot.viewerProgress, nil, false
 	p.slot.mu.Unlock()
 	p.claims.TransferTime, p.claims.TransferBytes = p.estimate.Time, p.estimate.Size
 	p.isFirst = p.after == 0 || p.Token == "" || p.isRefused || p.skipsBacklog

@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
 // idleTimeout closes the connections to nodes that a client has stopped using.
@@ -15,9 +17,10 @@ const idleTimeout = 5 * time.Second
 func NewPooledTransport(dial DialFunc) *http.Transport {
 	dialContext := func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
 	return &http.Transport{
-		DialContext:        dialContext,
-		DialTLSContext:     dialContext,
-		DisableCompression: true,
-		IdleConnTimeout:    idleTimeout,
+		DialContext:         dialContext,
+		DialTLSContext:      dialContext,
+		MaxIdleConnsPerHost: api.MaxPartsInFlight,
+		DisableCompression:  true,
+		IdleConnTimeout:     idleTimeout,
 	}
 }
