@@ -35,10 +35,20 @@ func (p *Player) fetchFile(ctx context.Context, target *url.URL, timeout time.Du
 			fetched.permanentURL = redirect.Request.URL
 		}
 	}
-	if fetched.body, err = io.ReadAll(response.Body); err != nil || response.StatusCode == http.StatusOK {
+	if fetched.body, err = readBody(response); err != nil || response.StatusCode == http.StatusOK {
 		return fetched, err
 	}
 	problem := &client.Problem{Status: response.StatusCode}
 	_ = json.Unmarshal(fetched.body, problem) // Without a problem document the status suffices.
 	return fetchedFile{}, problem
+}
+
+// readBody allocates a body of known length once, because a load worker's garbage collections delay its other players.
+func readBody(response *http.Response) ([]byte, error) {
+	if response.ContentLength < 0 {
+		return io.ReadAll(response.Body)
+	}
+	body := make([]byte, response.ContentLength)
+	_, err := io.ReadFull(response.Body, body)
+	return body, err
 }

@@ -113,8 +113,8 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 // newest. It stops at a jump of the media sequence numbers, which no tag can express, and at a change
 // of container, because no tag ends EXT-X-MAP. hasHole is true if it has stopped at a segment that is not known.
 func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint64, maxCount int) (infos []segment.Info, hasHole bool) {
-	infos = append(make([]segment.Info, 0, liveSegmentCount+1), newest.Info)
 	firstNumber = max(firstNumber, newest.WindowStart, i.expiredBelow, 1)
+	infos = append(make([]segment.Info, 0, min(newest.Number-min(firstNumber, newest.Number)+1, uint64(maxCount), 2*liveSegmentCount)), newest.Info)
 	for oldest, duration := newest.Info, newest.Duration; len(infos) < maxCount && oldest.PreviousNumber >= firstNumber; {
 		previous, isKnown := i.segments[oldest.PreviousNumber]
 		duration += previous.Duration

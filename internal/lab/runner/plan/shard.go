@@ -12,6 +12,8 @@ const (
 	connectionsPerWorker = 7000
 	// connectionsPerStream covers a broadcaster with a hedged upload.
 	connectionsPerStream = 2
+	// playerWeight is the load of an HLS player on its worker, in Go viewers. It sends two requests for each segment.
+	playerWeight = 2
 	// viewersPerShard bounds the deliveries that one segment causes in one worker at one instant.
 	viewersPerShard = 400
 )
@@ -45,7 +47,7 @@ func (p *Plan) ListWorkers(host int) []int {
 // the background do not delay the joins of a raid.
 func (p *Plan) sizeWorkerPools() {
 	countWorkers := func(connectionCount int) int {
-		capacity := p.countWorkerHosts() * connectionsPerWorker
+		capacity := p.countWorkerHosts() * int(connectionsPerWorker/(1+(playerWeight-1)*p.Access.HLSShare))
 		return p.countWorkerHosts() * ((connectionCount + capacity - 1) / capacity)
 	}
 	raidConnectionCount := 0
