@@ -27,6 +27,8 @@ type Environment struct {
 	FairShare bool
 	// MaxRandomDelay is egress.Options.MaxRandomDelay.
 	MaxRandomDelay time.Duration
+	// HasEmbeddedEtcd is true if the endpoints are those of metadata nodes although they lack TLS, as in the lab.
+	HasEmbeddedEtcd bool
 	// StopRequested is closed to make a node hand over its work, finish its requests and return.
 	StopRequested <-chan struct{}
 	// Files is shared by all runs of one process.

@@ -42,7 +42,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	}
 	environment := node.Environment{
 		Dial: emulator.Dial, Listen: emulator.Listen, Policy: policy.Factory, FairShare: policy.FairShare, MaxRandomDelay: policy.DeliveryDelay,
-		Logger: logger, Metrics: prometheus.NewRegistry(),
+		HasEmbeddedEtcd: true, Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
 	reader := loadReader{emulator: emulator, metrics: environment.Metrics, isOtherContinent: nodeConfig.IsOtherContinent}
 
