@@ -163,9 +163,14 @@ func TestFaultsInsideASegmentKeepEveryPart(t *testing.T) {
 		t.Fatalf("part after a restart got %q, expected %q", actual, api.ProblemIndexPassed)
 	}
 	u.checkAbandoned(u.number, u.parts)
+	abandonedFile, abandonedBody := fmt.Sprint(u.number, ".1.ts"), u.parts[1]
 	u.index, u.parts = u.index+1, nil
 	u.saveParts(true)
 	u.waitForDelivery(viewer)
+	sessionURL, _, _ := strings.Cut(openMediaPlaylist(t, u.baseURL+"/hls/chess/low-latency.m3u8"), "media.m3u8")
+	if actual := waitForStatus(t, http.StatusOK, http.MethodGet, sessionURL+abandonedFile, "", ""); !bytes.Equal(actual, abandonedBody) {
+		t.Errorf("%s = %q, expected %q", abandonedFile, actual, abandonedBody)
+	}
 
 	u.saveParts(false)
 	lostIDs, number, parts := killHolders(), u.number, u.parts

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -114,9 +115,30 @@ func appendPart(playlist []byte, number uint64, part segment.PartInfo, suffix st
 	return append(playlist, '\n')
 }
 
-// servePart also answers a preload hint, once its part is saved.
-func servePart(ctx context.Context, writer http.ResponseWriter, session Session, number uint64, index int) error {
+func isAbsence(err error) bool {
+	return errors.Is(err, segment.ErrExpired) || errors.Is(err, segment.ErrNotSaved)
+}
+
+// fetchPart asks the holders before it reports an absence, because a replica cannot fetch the parts of an abandoned segment.
+func (s *Service) fetchPart(ctx context.Context, session Session, stream string, number uint64, index int) (*segment.Part, error) {
 	requested, err := session.FetchPart(ctx, number, index)
+	if !isAbsence(err) {
+		return requested, err
+	}
+	// All players of a stream ask for the same part at once.
+	stored, readErr, _ := s.partReads.Do(fmt.Sprint(stream, "/", number, "/", index), func() (any, error) {
+		return s.options.Window.ReadPart(context.WithoutCancel(ctx), stream, number, index)
+	})
+	if isAbsence(readErr) {
+		return nil, err
+	}
+	requested, _ = stored.(*segment.Part)
+	return requested, readErr
+}
+
+// servePart also answers a preload hint, once its part is saved.
+func (s *Service) servePart(ctx context.Context, writer http.ResponseWriter, session Session, stream string, number uint64, index int) error {
+	requested, err := s.fetchPart(ctx, session, stream, number, index)
 	if err != nil {
 		return api.ConvertReadError(err, number)
 	}

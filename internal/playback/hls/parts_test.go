@@ -25,6 +25,16 @@ func (f *fixture) FetchPart(_ context.Context, number uint64, index int) (*segme
 	return f.open.Parts[index], nil
 }
 
+// abandonedNumber is a segment of which only the holders have part 0.
+const abandonedNumber = 50
+
+func (f *fixture) ReadPart(_ context.Context, _ string, number uint64, index int) (*segment.Part, error) {
+	if number != abandonedNumber || index > 0 {
+		return nil, segment.ErrExpired
+	}
+	return &segment.Part{Segment: segment.Info{Number: number}, Body: []byte("abandoned part")}, nil
+}
+
 func (f *fixture) WritePart(_ context.Context, writer http.ResponseWriter, requested *segment.Part) error {
 	_, err := writer.Write(requested.Body)
 	return err
@@ -94,6 +104,17 @@ func TestLowLatencyPlaylistListsSavedPartsAndHintsTheNext(t *testing.T) {
 	}
 	if actual := f.sendGet(f.buildPath(1, playlistFile)).Body.String(); strings.Contains(actual, "PART") {
 		t.Errorf("an ordinary session's playlist is\n%s\nexpected no part", actual)
+	}
+}
+
+func TestPartOfAnAbandonedSegmentIsReadFromTheHolders(t *testing.T) {
+	f := newFixture(t)
+	f.savePartedSegment()
+	if response := f.sendGet(f.buildPath(1, fmt.Sprint(abandonedNumber, ".0.ts"))); response.Body.String() != "abandoned part" {
+		t.Errorf("response is %d %q, expected the saved part", response.Code, response.Body)
+	}
+	if actual := f.sendGet(f.buildPath(1, fmt.Sprint(abandonedNumber, ".1.ts"))).Code; actual != http.StatusNotFound {
+		t.Errorf("status of a part that was never saved = %d, expected 404", actual)
 	}
 }
 

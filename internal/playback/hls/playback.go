@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/token"
@@ -52,9 +53,12 @@ type Session interface {
 	Close()
 }
 
-// Window lists the saved segments of a stream. The error is cluster.ErrStreamUnknown if there are none.
+// Window reads what the holders of a stream have saved.
 type Window interface {
+	// ListWindow returns cluster.ErrStreamUnknown if there is no segment.
 	ListWindow(ctx context.Context, stream string) (segment.Listing, error)
+	// ReadPart has its own timeout. It returns segment.ErrNotSaved or segment.ErrExpired only if that is certain.
+	ReadPart(ctx context.Context, stream string, number uint64, index int) (*segment.Part, error)
 }
 
 // Options configures a Service.
@@ -81,6 +85,7 @@ type Service struct {
 	catalog          *catalog
 	requests         *prometheus.CounterVec
 	redirects        redirectLog
+	partReads        singleflight.Group
 }
 
 // New returns a Service. It frees the state of unwatched streams while Run is active.

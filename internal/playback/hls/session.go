@@ -136,7 +136,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, file.number)
 		case resourcePart:
-			return servePart(ctx, writer, session, file.number, file.partIndex)
+			return s.servePart(ctx, writer, session, path.stream, file.number, file.partIndex)
 		default:
 			return s.serveInitialization(ctx, writer, session, path.stream, file.number)
 		}
