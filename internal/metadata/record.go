@@ -59,6 +59,9 @@ type StreamRecord struct {
 	// IdleTime is how long the broadcast had not uploaded when Epoch began, without the time for which a failure postpones its end.
 	// It is 0 if that is unknown.
 	IdleTime time.Duration `json:"idle_nanos,omitempty"`
+	// OverdueSinceNanos, unless 0, is the Unix time since which an overdue broadcast has not uploaded. No save waits
+	// for its removal, so it may be outdated.
+	OverdueSinceNanos int64 `json:"overdue_since_nanos,omitempty"`
 	// EndedBroadcasts holds the hashes of the most recently ended broadcast IDs, oldest first.
 	EndedBroadcasts []uint64 `json:"ended_broadcasts,omitempty"`
 	// PresumedEnd, unless 0, is the hash of the broadcast of a record that was outdated at its write-back. A later epoch that is

@@ -7,15 +7,13 @@
 package logpb
 
 import (
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
+	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	accesspb "bitlark.example/bitlark/internal/access/accesspb"
-	segmentpb "bitlark.example/bitlark/internal/segment/segmentpb"
 )
 
 const (
@@ -1849,8 +1847,10 @@ type TailQuery struct {
 	Closed bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The sender stores this entry of the epoch. The report omits the body of an entry up to it.
 	StoredPosition uint64 `protobuf:"varint,4,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Monotonic time since the start of the sender.
+	SentNanos     int64 `protobuf:"varint,5,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailQuery) Reset() {
@@ -1911,6 +1911,13 @@ func (x *TailQuery) GetStoredPosition() uint64 {
 	return 0
 }
 
+func (x *TailQuery) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
 type TailReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1926,6 +1933,8 @@ type TailReport struct {
 	MayLackTail bool `protobuf:"varint,6,opt,name=may_lack_tail,json=mayLackTail,proto3" json:"may_lack_tail,omitempty"`
 	// How long the broadcast has not uploaded, or 0 unless it was overdue while the sender held the epoch.
 	IdleNanos int64 `protobuf:"varint,7,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	// The sent_nanos of the query.
+	QuerySentNanos int64 `protobuf:"varint,8,opt,name=query_sent_nanos,json=querySentNanos,proto3" json:"query_sent_nanos,omitempty"`
 	// True if the sender has proof that the queried process has ended. Otherwise the sender may be its duplicate.
 	HasStopProof  bool `protobuf:"varint,40,opt,name=has_stop_proof,json=hasStopProof,proto3" json:"has_stop_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2007,6 +2016,13 @@ func (x *TailReport) GetMayLackTail() bool {
 func (x *TailReport) GetIdleNanos() int64 {
 	if x != nil {
 		return x.IdleNanos
+	}
+	return 0
+}
+
+func (x *TailReport) GetQuerySentNanos() int64 {
+	if x != nil {
+		return x.QuerySentNanos
 	}
 	return 0
 }
@@ -2714,12 +2730,14 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
 	"\vrecord_json\x18\x03 \x01(\fR\n" +
 	"recordJson\x12%\n" +
-	"\x0eprepared_nanos\x18\x04 \x01(\x03R\rpreparedNanos\"\x88\x01\n" +
+	"\x0eprepared_nanos\x18\x04 \x01(\x03R\rpreparedNanos\"\xa7\x01\n" +
 	"\tTailQuery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\x0eholder_boot_id\x18\x02 \x01(\x06R\fholderBootId\x12\x16\n" +
 	"\x06closed\x18\x03 \x01(\bR\x06closed\x12'\n" +
-	"\x0fstored_position\x18\x04 \x01(\x04R\x0estoredPosition\"\x8e\x02\n" +
+	"\x0fstored_position\x18\x04 \x01(\x04R\x0estoredPosition\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x05 \x01(\x03R\tsentNanos\"\xb8\x02\n" +
 	"\n" +
 	"TailReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2730,7 +2748,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\bstate_id\x18\x05 \x01(\x06R\astateId\x12\"\n" +
 	"\rmay_lack_tail\x18\x06 \x01(\bR\vmayLackTail\x12\x1d\n" +
 	"\n" +
-	"idle_nanos\x18\a \x01(\x03R\tidleNanos\x12$\n" +
+	"idle_nanos\x18\a \x01(\x03R\tidleNanos\x12(\n" +
+	"\x10query_sent_nanos\x18\b \x01(\x03R\x0equerySentNanos\x12$\n" +
 	"\x0ehas_stop_proof\x18( \x01(\bR\fhasStopProof\"?\n" +
 	"\n" +
 	"Assignment\x121\n" +

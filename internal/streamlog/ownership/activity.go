@@ -2,6 +2,8 @@ package ownership
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -67,13 +69,53 @@ func (n *Node) getOverdueTimeoutAt(idleSince time.Time, segmentDuration time.Dur
 	return timing.GetLater(idleSince.Add(broadcastTimeout), n.now.Add(cmp.Or(segmentDuration, DefaultDuration)+publisherFailoverTime))
 }
 
+// recordOverdueMark stores in the record that the broadcast has become overdue, or has resumed.
+func (b *broadcastActivity) recordOverdueMark() {
+	s := b.stream
+	if s.role != roleOwner || !s.isOpen() || s.coordinator.transition != nil || !s.access.canSwap() || !s.node.hasLease() {
+		return
+	}
+	if idleSince := b.getOverdueMark().idleSince; idleSince.IsZero() != (s.record.OverdueSinceNanos == 0) {
+		next := s.record
+		next.OverdueSinceNanos = s.node.encodeWallTime(idleSince)
+		s.access.updateRecord(next)
+	}
+}
+
+// encodeWallTime returns the Unix time of instant, or 0 for the zero time.
+func (n *Node) encodeWallTime(instant time.Time) int64 {
+	if instant.IsZero() {
+		return 0
+	}
+	return n.getWallTime(instant).UnixNano()
+}
+
+// findOverdueSince returns since when the broadcast is known to be overdue at the end of the epoch, or the zero time.
+// The record's mark counts only in a jump without a witness. That jump ends the broadcast anyway, so an outdated mark
+// or a wrong clock can only shorten the time for which viewers await the next one.
+func (b *broadcastActivity) findOverdueSince(reason Reason) time.Time {
+	s := b.stream
+	switch recovery := s.recoverer.recovery; {
+	case recovery == nil:
+		return b.getOverdueMark().idleSince
+	case reason == ReasonJump && s.record.OverdueSinceNanos != 0 && !recovery.hasReportWithEntries():
+		return time.Unix(0, s.record.OverdueSinceNanos)
+	default:
+		return recovery.getIdleSince()
+	}
+}
+
+func (r *recovery) hasReportWithEntries() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.tailReports)), func(report *tailReport) bool { return report.hasEntries || report.mayBeTorn })
+}
+
 // getIdleTime returns the IdleTime for the successor of the epoch, whose last segment is tail.
 func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.SegmentRecord) (idleTime time.Duration) {
 	s := b.stream
-	idleSince := b.getOverdueMark().idleSince
+	idleSince := b.findOverdueSince(reason)
 	switch {
 	case s.recoverer.recovery != nil:
-		if idleSince = s.recoverer.recovery.getIdleSince(); s.record.BroadcastID == "" { // The epoch has had no upload.
+		if s.record.BroadcastID == "" { // The epoch has had no upload.
 			idleTime = s.record.IdleTime
 		}
 	case s.role == roleNone:

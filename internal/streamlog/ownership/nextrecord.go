@@ -26,6 +26,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 		next.Tail = unsaved.SegmentRecord
 	}
 	next.IdleTime = s.activity.getIdleTime(reason, next.Tail)
+	next.OverdueSinceNanos = s.node.encodeWallTime(s.activity.findOverdueSince(reason))
 	next.Ranges = slices.Clone(previous.Ranges)
 	unused := previous.GetReservedRange()
 	if next.Tail.GetPosition() >= unused.First && next.Tail.Number != 0 {
@@ -61,7 +62,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 			next.BroadcastID = ""
 		}
 		endBroadcast(&next)
-		if next.Live, next.IdleTime = !change.End, 0; next.Live {
+		if next.Live, next.IdleTime, next.OverdueSinceNanos = !change.End, 0, 0; next.Live {
 			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, s.requests.getBitrate(change), change.Duration
 			next.HasHeartbeats, next.AwaitsSegment = change.Open, change.Open && !previous.GetLocation().Live
 		}
@@ -134,4 +135,10 @@ func hasEnded(record metadata.StreamRecord, broadcastID string) bool {
 func isLastBroadcast(record metadata.StreamRecord, broadcastID string) bool {
 	count := len(record.EndedBroadcasts)
 	return record.BroadcastID == "" && count > 0 && record.EndedBroadcasts[count-1] == metadata.HashBroadcastID(broadcastID)
+}
+
+// hasEndedBefore reports whether both broadcasts have ended, firstID before secondID.
+func hasEndedBefore(record metadata.StreamRecord, firstID, secondID string) bool {
+	first := slices.Index(record.EndedBroadcasts, metadata.HashBroadcastID(firstID))
+	return first >= 0 && first < slices.Index(record.EndedBroadcasts, metadata.HashBroadcastID(secondID))
 }

@@ -61,6 +61,8 @@ type Node struct {
 	now       time.Time
 	// suspendedTotal is the last argument of HandleResume.
 	suspendedTotal time.Duration
+	// pauseEndedAt is the end of the last stall of over silenceTimeout.
+	pauseEndedAt time.Time
 	// stall is the longest recent time during which this process did not run.
 	stall    decayingMax
 	shortage shortage
@@ -236,7 +238,9 @@ func (n *Node) beginEvent(now time.Time) {
 	n.now = now
 	if gap > stallThreshold {
 		stall := gap - TickInterval
-		n.stall.observeDelay(now, stall)
+		if n.stall.observeDelay(now, stall); stall > silenceTimeout {
+			n.pauseEndedAt = now
+		}
 		for _, s := range n.streams {
 			s.discountStall(stall)
 		}

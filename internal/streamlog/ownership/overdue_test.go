@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/streamlog/ownership"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // holderFailures interrupt the uploads of a stream for duration.
@@ -113,7 +112,6 @@ func TestBroadcastThatIsAbandonedAtAFailureEndsOneTimeoutAfterThatFailure(t *tes
 	}
 }
 
-// Only the holders know that the broadcast has long been overdue.
 func TestAbandonedBroadcastEndsInTimeAfterTheLossOfBothHolders(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.runFor(time.Minute)
@@ -126,11 +124,20 @@ func TestAbandonedBroadcastEndsInTimeAfterTheLossOfBothHolders(t *testing.T) {
 	if sim.requireNoViolation(t); slices.Contains(holders, sim.listHolders()[0]) {
 		t.Fatal("the owner is a lost holder, expected a jump")
 	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if sim.record.Live {
-			t.Error("the broadcast is live 105 s after its upload, expected its end")
-		}
-	})
+	if sim.record.Live {
+		t.Error("the broadcast is live 105 s after its upload, expected its end")
+	}
+}
+
+func TestBroadcastThatHasResumedGetsAWholeTimeoutAfterAJump(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.runFor(time.Minute)
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
+	sim.runFor(time.Second)
+	sim.jumpPastHolders(t, func(s *server) { s.killProcess(time.Hour) })
+	if sim.runFor(75 * time.Second); !sim.record.Live {
+		t.Error("the broadcast has ended 95 s after the loss of its holders, expected 90 s from the jump")
+	}
 }
 
 func TestWrongClockOfOneRestartedHolderDoesNotEndABroadcastEarly(t *testing.T) {
@@ -154,4 +161,19 @@ func TestOverdueBroadcastEndsAfterItsOnlyHolderIsPausedPastTheTimeout(t *testing
 	sim.runFor(65 * time.Second)
 	holders[1].pausedUntil = sim.now.Add(20 * time.Second)
 	sim.expectEndWithin(t, uploadedAt, 25*time.Second)
+}
+
+func TestPauseDuringARecoveryDoesNotPostponeTheEndOfAnOverdueBroadcast(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	uploadedAt := sim.now
+	sim.runFor(30 * time.Second)
+	sim.restartHolders(time.Second)
+	holders := sim.listHolders()
+	sim.runUntil(time.Minute, func() bool { return holders[0].sentTailReportCount+holders[1].sentTailReportCount > 0 })
+	sender, receiver := holders[0], holders[1]
+	if sender.sentTailReportCount == 0 {
+		sender, receiver = receiver, sender
+	}
+	receiver.pausedUntil, sender.metadataCutUntil = sim.now.Add(8*time.Second), sim.now.Add(15*time.Second) // The receiver swaps.
+	sim.expectEndWithin(t, uploadedAt, 2*time.Second)
 }

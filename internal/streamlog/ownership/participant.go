@@ -92,6 +92,7 @@ func (p *participant) handleTailQuery(from cluster.NodeID, tailQuery *logpb.Tail
 	s := p.stream
 	isRestarted := cluster.BootID(tailQuery.HolderBootId) != s.node.self.BootID
 	answer := &logpb.TailReport{Epoch: tailQuery.Epoch, Final: isRestarted || (tailQuery.Closed && s.record.Epoch > tailQuery.Epoch)}
+	answer.QuerySentNanos = tailQuery.SentNanos
 	answer.HasStopProof = slices.Contains(s.node.stoppedBootIDs, cluster.BootID(tailQuery.HolderBootId))
 	message := &logpb.Message{Stream: s.name, Kind: &logpb.Message_TailReport{TailReport: answer}}
 	if tailQuery.Epoch > s.record.Epoch || (tailQuery.Closed && tailQuery.Epoch == s.record.Epoch) {

@@ -126,6 +126,9 @@ func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailRep
 	s := rc.stream
 	report := &tailReport{hasEntries: answer.HasEntries && !answer.MayLackTail, mayBeTorn: answer.HasEntries && answer.MayLackTail, stateID: answer.StateId}
 	if answer.IdleNanos > 0 {
+		if s.node.startedAt.Add(time.Duration(answer.QuerySentNanos)).Before(s.node.pauseEndedAt) {
+			return // The idle time may be as old as the pause. The next query gets a current one.
+		}
 		report.idleSince = s.node.now.Add(-time.Duration(answer.IdleNanos))
 	}
 	isRecovering := rc.recovery != nil && answer.Epoch == s.record.Epoch

@@ -348,7 +348,7 @@ func (q *requestQueue) checkReplacement() *api.Problem {
 }
 
 // mayBeMissing reports whether request may be saved at a position that this server still lacks.
-// That position would be above those of all earlier uploads of its broadcast.
+// That position would be above those of all earlier uploads of its broadcast, and of all earlier broadcasts.
 func (q *requestQueue) mayBeMissing(request *Request) bool {
 	s := q.stream
 	missing := s.repair.listMissing()
@@ -356,8 +356,13 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 		return false
 	}
 	isAboveMissing := func(saved metadata.SegmentRecord) bool {
-		return saved.BroadcastID == request.BroadcastID && getLastUploadID(saved).precedes(request.getUploadID()) &&
-			saved.GetPosition() >= missing[len(missing)-1].position
+		if saved.GetPosition() < missing[len(missing)-1].position {
+			return false
+		}
+		if saved.BroadcastID != request.BroadcastID {
+			return hasEndedBefore(s.record, saved.BroadcastID, request.BroadcastID)
+		}
+		return getLastUploadID(saved).precedes(request.getUploadID())
 	}
 	for _, e := range s.window.byPosition {
 		if isAboveMissing(e.SegmentRecord) {

@@ -46,8 +46,9 @@ type server struct {
 	roster      *cluster.Roster
 	lastContact time.Time
 	// lastAssignedNumber is the highest number that the server has started to write.
-	lastAssignedNumber uint64
-	lastPrepared       *logpb.Prepared
+	lastAssignedNumber  uint64
+	lastPrepared        *logpb.Prepared
+	sentTailReportCount int
 
 	pausedUntil, diskFailsUntil, diskHangsUntil, metadataCutUntil time.Time
 	sendCutUntil, receiveCutUntil, linkBusyUntil                  time.Time
@@ -165,6 +166,9 @@ func (s *server) scheduleCall(delay time.Duration, call func(*ownership.Node)) {
 
 func (s *server) SendMessage(to cluster.NodeID, message *logpb.Message, payload []byte) {
 	sim, target := s.sim, cmp.Or(s.routes[to], s.sim.findServer(to))
+	if message.GetTailReport() != nil && target != s {
+		s.sentTailReportCount++
+	}
 	s.lastPrepared = cmp.Or(message.GetPrepared(), s.lastPrepared)
 	if len(payload) > 0 && target != s {
 		sim.sentBodyCount++

@@ -100,6 +100,7 @@ func (s *stream) advanceState() {
 	s.appender.extendCeiling()
 	s.coordinator.replaceVoters()
 	s.appender.recordMaxDuration()
+	s.activity.recordOverdueMark()
 	s.recoverer.queryWitnesses()
 	s.repair.advanceRepair()
 	s.interimSource.advanceOffers()

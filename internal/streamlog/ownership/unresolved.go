@@ -158,6 +158,10 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 }
 
 func (rc *recoverer) sendTailQuery(holder metadata.Holder, epoch, storedPosition uint64) {
-	tailQuery := &logpb.TailQuery{Epoch: epoch, HolderBootId: uint64(holder.BootID), Closed: epoch < rc.stream.record.Epoch, StoredPosition: storedPosition}
+	n := rc.stream.node
+	tailQuery := &logpb.TailQuery{
+		Epoch: epoch, HolderBootId: uint64(holder.BootID), Closed: epoch < rc.stream.record.Epoch, StoredPosition: storedPosition,
+		SentNanos: int64(n.now.Sub(n.startedAt)),
+	}
 	rc.stream.sendMessage(holder.ID, &logpb.Message{Kind: &logpb.Message_TailQuery{TailQuery: tailQuery}}, nil)
 }

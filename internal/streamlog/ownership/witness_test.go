@@ -87,3 +87,19 @@ func TestWitnessWithAFailedWriteDoesNotCloseARange(t *testing.T) {
 	}
 	sim.requireNoViolation(t)
 }
+
+func TestLostSegmentsOfAnEarlierBroadcastDoNotBlockTheAnswerToALaterOne(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.runFor(10 * time.Second)
+	sim.isLossUnlimited = true
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", Open: true}))
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", End: true}))
+	for _, holder := range sim.listHolders() {
+		holder.replaceDisk()
+	}
+	sim.servers[0].node.InspectStream(sim.now, streamName)
+	sim.runFor(30 * time.Second)
+	if actual := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("b", 0))).Problem; actual == nil || actual.Type != api.ProblemBroadcastEnded {
+		t.Errorf("upload of the later broadcast = %+v, expected %s", actual, api.ProblemBroadcastEnded)
+	}
+}
