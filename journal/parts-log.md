@@ -39,7 +39,7 @@ Messages are the appends and acknowledgements that a server sends, derived from 
 | 250 ms | 567 | 372 to 420 | 378 | 0.64 to 0.67 | 10 to 14 ms | 40 to 46 ms |
 | 200 ms | 707 to 708 | 234 to 242 | 472 | 0.53 to 0.54 | 15 to 17 ms | 57 to 60 ms |
 
-Group commit bounds the syncs: they vary with the disk's latency, and fall at 200 ms, where the streams of this benchmark arrive in groups of ten.
+The benchmark's parts arrive in groups of 4, 2 and 10 at the three durations, which helps group commit and probably explains the low figures at 200 ms. Independent streams need up to one sync for each write.
 The owner hashes each byte twice, for the part and for the whole, and the second hash runs under the node's lock. That was not profiled.
 
 `TestPartsKeepUpWithADistantBackup`, in virtual time with parts of 250 ms and an instant disk:
@@ -48,7 +48,7 @@ The owner hashes each byte twice, for the part and for the whole, and the second
 |---|---|---|---|
 | 70 ms | 70 ms | 70 ms | 0.25 s |
 | 300 ms | 450 ms | 600 ms | At once |
-| 400 ms | 600 ms | 800 ms | 0.25 s |
+| 400 ms | 600 ms | 800 ms | At once |
 
 One part for each round trip cannot keep up at 300 ms.
 
@@ -70,7 +70,7 @@ Other changes had shifted the random draws, and 3,000 schedules then found five 
 | A jump without a witness restarted the 90 s of an overdue broadcast | The record has the mark, at two swaps for each stall of over 10 s. Only such a jump reads it, so a wrong clock ends no broadcast that could continue |
 | Lost segments of an earlier broadcast kept the uploads of an ended later one at 503 | The order of the ended broadcasts excludes those positions |
 
-Every shift of the draws has shown a new rare fault, about one in 5,000 schedules. More seeds will probably show more.
+Each of three shifts of the draws has shown a new rare fault, so more seeds will probably show more.
 
 ## The division of the stream's state
 
