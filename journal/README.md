@@ -80,6 +80,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
 - [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
+- [parts-log](parts-log.md): Parts in the log
 - [peer-transport](peer-transport.md): Connections between nodes
 - [placement-policy](placement-policy.md): Placement: what gets a raid to the join floor
 - [plain-write-path](plain-write-path.md): Plain write path
@@ -90,6 +91,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [proof-clocks](proof-clocks.md): The age of a pushed freshness proof
 - [proof-that-a-pair-has-stopped](proof-that-a-pair-has-stopped.md): No server is presumed dead
 - [public-lookups](public-lookups.md): Public lookups
+- [raid-at-the-floor](raid-at-the-floor.md): A raid's joins at the floor
 - [raid-comparison](raid-comparison.md): What the raid figure is compared with
 - [raid-tails](raid-tails.md): The raid's tail on real processes
 - [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP

@@ -111,7 +111,7 @@ The fixes of [late admin calls](bug-late-writes.md) and [revoked keys](bug-revok
 
 ## The cost measurement on an oversubscribed host
 
-A first series of [that measurement](../docs/performance.md#what-the-bug-fixes-cost) compared 074a7c2 with 557202e, while the virtual cores waited 39 to 1,585 s for the host in each run.
+A first series of that measurement compared 074a7c2 with 557202e, while the virtual cores waited 39 to 1,585 s for the host in each run.
 Four of its six runs were invalid, with a late load generator: 074a7c2 had 5,961 and 48,223 violations, and 557202e had 12,732 and none. The valid pair had a raid join p99 of 252 and 637 ms, and an upload p99 of 196 and 219 ms.
 
 ## The last records of requests

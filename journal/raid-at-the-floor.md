@@ -95,3 +95,22 @@ Not built: a session inside the page, since each link preview would take a slot;
 
 At `dcd598f`, three seeds each: HLS raids had 323 to 406 on nine 8-core hosts, and raids through directory nodes 318 to 356. `raid-from` had 247 to 249 there.
 In `raid-region-paused` on 14 hosts, that region's joins were 1,588 to 1,631 above the floor at p99.
+
+At `dcd598f`: measured at scale 0.02 on 14 8-core virtual machines with `--warm-up 25s --interleave-regions`, and simulated at full scale.
+
+| Workload | Figure | Target | Measured | Simulated |
+|---|---|---|---|---|
+| `raid-server-paused` | Raid join p99.9 | 600 | 444, 441, 448 | 279, 279, 279 |
+| | From the pause to a viewer's next segment, p99 | 4,000 | **4,890, 4,570, 4,605** | 3,038-3,125 |
+| | Its maximum | 6,000 | 5,027-5,117 | 3,099-3,166 |
+| | Promise violations | 0 | 0, 0, 0 | Not checked |
+| `raid-region-paused` | That region's joins above the floor, p99 | 1,000 | **1,606, 1,588, 1,631** | 809, 794, 789 |
+| | From the pause to a viewer's next segment, p99 | | 5,424, 5,520, 6,112 | 4,342-4,358 |
+| | Promise violations | 0 | **1**, 0, **1**, of freshness | Not checked |
+
+- A join of the paused region needs two timeouts of 200 ms and a redirect by a full neighbor: 1,025 above the floor at the median. The slowest need a second redirect.
+  The measured floor is that neighbor's, 160 below that of the region with room, which the simulator uses.
+- A slow resume mostly waits for the next save of a stream that the paused server had held ([one traced run](retry-budget.md#the-resume-target)).
+- At scale 0.02 the paused region is a quarter of the fleet, and its resumes make the hosts drop packets.
+
+At `8c6f5ed`, with exact joins only, `raid-click` had a p50 of 355 to 356, a p99 of 459 to 464 and a background p99 of 522 to 524, against 220, 250 to 251 and 296 to 298 at `074a7c2`. It used 12% more CPU time.
