@@ -95,6 +95,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [raid-comparison](raid-comparison.md): What the raid figure is compared with
 - [raid-tails](raid-tails.md): The raid's tail on real processes
 - [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP
+- [recovery-order](recovery-order.md): One order for recovery, on the CPU too
 - [refused-fetch-pins](refused-fetch-pins.md): A refused fetch pins its segment
 - [region-evacuation](region-evacuation.md): Evacuating a cut-off region
 - [relayed-uploads](relayed-uploads.md): Uploads through a third server

@@ -37,7 +37,7 @@ import (
 const (
 	lossServerCount = 4
 	// Each core of a server owns lossStreamsPerCore streams and backs up as many.
-	lossStreamsPerCore, lossViewersPerCore = 25, 300
+	lossStreamsPerCore, lossViewersPerCore = 25, 450
 	lossRampTime, lossWindowTime           = 15 * time.Second, 30 * time.Second
 	lossObservationTime                    = 20 * time.Second
 	lossRepairTimeout                      = 60 * time.Second

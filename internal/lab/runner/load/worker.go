@@ -78,7 +78,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	defer poller.Close()
-	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips(), BatchInterval: w.plan.ReadInterval, DialSocket: poller.Dial}); err != nil {
+	if w.emulator, err = linksim.New(linksim.Options{RoundTrips: w.plan.BuildRoundTrips(), BatchInterval: w.plan.ReadInterval, DialSocket: shareRefusals(poller.Dial)}); err != nil {
 		return err
 	}
 	if w.plan.Access.UsesTLS() {
