@@ -83,7 +83,7 @@ func startLargeFleet(b *testing.B, regionCount, serversPerRegion int) *testclust
 }
 
 // BenchmarkIdleFleet reports what each process costs in fleets without streams. Run it with -benchtime 1x.
-// The largest needs 12 cores and 25 GB. It fails unless every server is reporting at the end.
+// One region of 780 needs 8 cores and 15 GB. 14 regions of 86 do not start on 12 cores. It fails unless every server is reporting at the end.
 func BenchmarkIdleFleet(b *testing.B) {
 	const settleTime, measuredTime = 10 * time.Second, 12 * time.Second
 	for _, shape := range [][2]int{{14, 9}, {14, 86}, {1, 78}, {1, 780}} {
