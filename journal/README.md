@@ -117,6 +117,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
+- [server-mix](server-mix.md): One server with real bytes
 - [serving-leases](serving-leases.md): Serving needs a lease, and a revocation needs evidence
 - [shared-standbys](shared-standbys.md): Standbys that can take a whole region
 - [signed-playback](signed-playback.md): Signed playback URLs

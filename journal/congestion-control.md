@@ -65,3 +65,26 @@ look up to 300 ms slower. Their margin is the path allowance of 400 ms. `peer-ra
 | | BBR | 1,739; 1,934 | 1,813; 3,221 | 0 |
 
 The probe takes 2 to 3% of a link that is always busy (calculated), so such a link needs that much more than the bitrate.
+
+## The tail of a join at 1% loss
+
+With BBR alone the p99 was about 500 ms. Traces of 600 joins had three causes:
+
+- A lone unacknowledged packet of the server, for which Linux adds its minimum timeout of 200 ms to the probe.
+- The same in the client's handshake, which no server can change. It hits about 1% of joins.
+- BBR leaves its start at 30 to 45 Mbit/s, because losses and the client's small receive window hide the link's rate for three rounds. Restarting BBR in mid-body might help; I did not try it.
+
+`peer-raid --leave-after-join` as in [performance](../docs/performance.md#real-tcp), 700 joins in each of three runs, Zen 3, under 1% of late packets:
+
+| Variant | Join p99 |
+|---|---|
+| BBR and a window of 64 | 504, 491, 493 |
+| **With `TCP_RTO_MIN_US` of 50 ms** | **428, 442, 390** |
+| Also delaying the acknowledgement of a ClientHello's first packet, so that the client probes sooner (`935952ba`) | 442, 435, 462 |
+
+The last gained nothing and is removed. On two busy cores with 5% of late packets, the second had 470 to 489 against 480 and 512.
+The forwarder cuts lost packets from the end of a burst, so it overstates the first cause. The shorter timeout was not tested on a link with jitter, where it causes needless retransmissions.
+
+## CPU
+
+In `tls-cadence` on a Zen 3, a core sends 8.2 Gbit/s (7.2-8.4) with CUBIC and 6.1 (5.6-7.0) with BBR, in three alternating runs. nginx has 3.9 with both.

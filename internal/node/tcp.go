@@ -15,13 +15,12 @@ type tcpSettings struct {
 	congestionControl string
 	// congestionControlErr is why the kernel refuses congestionControl.
 	congestionControlErr error
-	usesTLS              bool
 }
 
 // configureTCP sets s.tcp and registers its metrics. It reports nothing for a listener on loopback, which loses no packets
 // and uses no default route.
 func (s *server) configureTCP(settings config.Server) {
-	s.tcp.congestionControl, s.tcp.usesTLS = settings.CongestionControl, s.publicTLS != nil
+	s.tcp.congestionControl = settings.CongestionControl
 	readInitialWindow := func() float64 { return 0 }
 	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() {
 		readInitialWindow = host.NewInitialWindowReader()
@@ -40,6 +39,6 @@ func (t tcpSettings) applyTo(listener net.Listener) {
 	}
 	// configureTCP has reported a refusal.
 	if congestion.SetAlgorithm(socket, t.congestionControl) == nil && t.congestionControl == congestion.DefaultAlgorithm {
-		congestion.ShortenTailLossRecovery(socket, t.usesTLS)
+		congestion.ShortenTailLossRecovery(socket)
 	}
 }

@@ -17,4 +17,4 @@ func SetAlgorithmIfDistant(net.Conn, string) {}
 func CheckAlgorithm(string) error { return nil }
 
 // ShortenTailLossRecovery does nothing, as SetAlgorithm does.
-func ShortenTailLossRecovery(syscall.Conn, bool) {}
+func ShortenTailLossRecovery(syscall.Conn) {}

@@ -13,17 +13,12 @@ const minRetransmissionTimeout = 50 * time.Millisecond
 
 // ShortenTailLossRecovery speeds the retransmission of the last packet of a handshake or a response, on the connections of
 // listener. Use it only with BBR, which keeps its rate after a needless timeout. A kernel before 6.15 keeps its own timeout.
-func ShortenTailLossRecovery(listener syscall.Conn, usesTLS bool) {
+func ShortenTailLossRecovery(listener syscall.Conn) {
 	socket, err := listener.SyscallConn()
 	if err != nil {
 		return
 	}
 	_ = socket.Control(func(descriptor uintptr) { // Accept reports a closed listener.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
-		if usesTLS {
-			// A post-quantum ClientHello has two packets. If the second is lost, an immediate acknowledgement of the first
-			// would leave the client a lone packet, and so postpone its probe by 200 ms.
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
-		}
 	})
 }
