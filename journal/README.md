@@ -122,6 +122,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [shared-standbys](shared-standbys.md): Standbys that can take a whole region
 - [signed-playback](signed-playback.md): Signed playback URLs
 - [simulator-design](simulator-design.md): How the simulator reaches full scale
+- [six-thousand-servers](six-thousand-servers.md): What grows at 6,000 servers
 - [slow-partners](slow-partners.md): A slow partner is not a failed one
 - [slow-viewers](slow-viewers.md): Keeping the 6 s promise on a slow link
 - [small-servers](small-servers.md): Raids on small servers

@@ -98,3 +98,23 @@ func TestMissingCongestionControlNamesTheModule(t *testing.T) {
 		t.Errorf("CheckAlgorithm(absent) = %v, expected an error that names modprobe tcp_absent", err)
 	}
 }
+
+func TestShortenTailLossRecoveryLowersTheTimeout(t *testing.T) {
+	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	congestion.ShortenTailLossRecovery(listener.(syscall.Conn))
+	var microseconds int
+	socket, _ := listener.(syscall.Conn).SyscallConn()
+	_ = socket.Control(func(descriptor uintptr) {
+		microseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+	})
+	if err != nil {
+		t.Skipf("TCP_RTO_MIN_US needs Linux 6.15: %v", err)
+	}
+	if microseconds < 50_000 || microseconds > 60_000 { // The kernel rounds up to its ticks.
+		t.Errorf("minimum retransmission timeout = %d µs, expected about 50000", microseconds)
+	}
+}
