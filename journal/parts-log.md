@@ -29,15 +29,15 @@ A jump then raises the media sequence number by up to the reservation: 345,600 a
 
 ## Cost
 
-`BenchmarkIngestParts`: two servers and the load on six quiet cores, with one shared disk. Each server writes 100 streams of 6 Mbit/s and owns 50. Measured, two runs each.
+`BenchmarkIngestParts`: two servers and the load on six quiet cores, with one shared disk. Each server writes 100 streams of 6 Mbit/s and owns 50. Measured, three runs each.
 Messages are the appends and acknowledgements that a server sends, derived from its writes. Runs with parts last up to 1.8 s longer for the same bytes, so their rates are 5% low.
 
 | Upload | Writes a second | Syncs a second | Messages a second | Cores | Upload to 201, p50 | p99 |
 |---|---|---|---|---|---|---|
-| Whole, 2 s | 75 | 75 | 50 | 0.31 to 0.32 | 12 to 14 ms | 56 to 68 ms |
-| 500 ms | 286 | 239 to 242 | 190 | 0.48 to 0.49 | 13 to 14 ms | 43 to 48 ms |
-| 250 ms | 567 | 372 to 420 | 378 | 0.64 to 0.67 | 10 to 14 ms | 40 to 46 ms |
-| 200 ms | 707 to 708 | 234 to 242 | 472 | 0.53 to 0.54 | 15 to 17 ms | 57 to 60 ms |
+| Whole, 2 s | 75 | 75 | 50 | 0.31 to 0.33 | 12 to 15 ms | 56 to 77 ms |
+| 500 ms | 286 | 239 to 242 | 190 | 0.48 to 0.50 | 13 to 14 ms | 43 to 48 ms |
+| 250 ms | 567 | 372 to 432 | 378 | 0.64 to 0.67 | 10 to 14 ms | 39 to 46 ms |
+| 200 ms | 707 to 708 | 234 to 252 | 472 | 0.52 to 0.54 | 13 to 17 ms | 38 to 60 ms |
 
 The benchmark's parts arrive in groups of 4, 2 and 10 at the three durations, which helps group commit and probably explains the low figures at 200 ms. Independent streams need up to one sync for each write.
 The owner hashes each byte twice, for the part and for the whole, and the second hash runs under the node's lock. That was not profiled.
