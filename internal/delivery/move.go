@@ -9,8 +9,10 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/deliverypb"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
@@ -97,7 +99,7 @@ func (s *Service) requestMove(move placement.RouteRequest, moved *slot) {
 	})
 }
 
-// reserveSlot admits a viewer that is still on server from, and replies once the replica is current.
+// reserveSlot admits a viewer that is still on server from, and replies once the replica is current and the viewer can connect.
 func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID uint64, reserve *deliverypb.Reserve) {
 	session := Session{
 		SessionRequest: SessionRequest{Stream: reserve.Stream, Hops: 1}, service: s, receivedAt: time.Now(),
@@ -115,6 +117,11 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 	defer session.Close()
 	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.slot.audience.replica.IsDraining() {
 		return
+	}
+	if listening := s.options.Listening; listening != nil {
+		if timing.WaitForChange(ctx, listening, timeouts.HoldTime) != nil || !notify.IsClosed(listening) {
+			return
+		}
 	}
 	session.slot.applyUpdate(func(reserved *slot) {
 		reserved.lease.CommitState(admission.LeaseReserved)

@@ -174,3 +174,29 @@ func TestRaidIsWithdrawnWhileItsTargetHasNoProof(t *testing.T) {
 		expectTarget("other")
 	})
 }
+
+func TestViewerIsNotMovedToAServerThatDoesNotListenYet(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		listening := make(chan struct{})
+		f.servers["b"].options.Listening = listening
+		f.startBroadcast()
+		link := f.joinViewers("a", 1)[0]
+		f.setRouteTarget("b")
+		peertest.StartService(t, func(ctx context.Context) error { _ = f.servers["a"].DrainViewers(ctx); return nil })
+		isMoved := func() bool {
+			for range 4 {
+				result := f.sendRequest(http.MethodGet, link)
+				if link = result.next; result.Code == http.StatusTemporaryRedirect {
+					return true
+				}
+			}
+			return false
+		}
+		if isMoved() {
+			t.Fatal("the viewer is redirected to a server without a listener")
+		}
+		if close(listening); !isMoved() {
+			t.Error("the viewer is not redirected although the target listens")
+		}
+	})
+}

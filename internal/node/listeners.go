@@ -32,6 +32,7 @@ func (m *member) servePublic(ctx context.Context, gate *startGate) error {
 		return err
 	}
 	m.tcp.applyTo(listener)
+	close(m.listening)
 	return httpserver.Serve(ctx, listener, gate, httpserver.Options{
 		TLSConfig: m.publicTLS, Connections: m.connections, CPUQueue: m.cpuQueue, Logger: m.Logger, Metrics: m.Metrics,
 	})
