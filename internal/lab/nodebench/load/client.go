@@ -25,8 +25,8 @@ type client struct {
 type cycle struct {
 	bodyBytes int
 	// startedAt, unless zero, replaces the scheduled start in the latency.
-	startedAt time.Time
-	hasGap    bool
+	startedAt          time.Time
+	hasGap, isStreamed bool
 }
 
 func (c *client) selectCycle() func() (cycle, error) {
@@ -99,7 +99,8 @@ func (c *client) followLink() (cycle, error) {
 		}
 		link, _, _ := strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
 		if c.target, err = url.Parse(link); err != nil || body.size > 0 {
-			return cycle{bodyBytes: body.size, startedAt: body.stampedAt, hasGap: response.Header.Get(api.HeaderGap) != ""}, err
+			hasGap, isStreamed := response.Header.Get(api.HeaderGap) != "", response.Header.Get(api.HeaderOffset) != ""
+			return cycle{bodyBytes: body.size, startedAt: body.stampedAt, hasGap: hasGap, isStreamed: isStreamed}, err
 		}
 	}
 }

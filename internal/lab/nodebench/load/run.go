@@ -122,6 +122,9 @@ func (r *run) recordCycle(done cycle, latency time.Duration) {
 	defer r.mu.Unlock()
 	r.totals.CycleCount++
 	r.totals.BodyBytes += int64(done.bodyBytes)
+	if done.isStreamed {
+		r.totals.StreamedCount++
+	}
 	if done.hasGap {
 		r.totals.GapCount++
 	}

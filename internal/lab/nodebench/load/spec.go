@@ -65,6 +65,8 @@ type Result struct {
 	// WindowBytes is not part of BodyBytes.
 	WindowBytes int64 `json:"window_bytes"`
 	GapCount    int64 `json:"gap_count"`
+	// StreamedCount is the share of CycleCount whose segment arrived in parts.
+	StreamedCount int64 `json:"streamed_count,omitzero"`
 	// SentPacketCount is what the clients' side of the veth pair has sent: acknowledgements and requests.
 	SentPacketCount int64 `json:"sent_packet_count"`
 	// P99Milliseconds runs from a cycle's scheduled start, or with ProtocolLive from the start
