@@ -53,10 +53,18 @@ The first changes were not measured apart, and neither was the growth of a hands
 ## Everything restarts
 
 Before, 95% of the slots were back after 21 to 26 s, with 6,315 violations and 26 dropped uploads. The handshakes now end 4.5 s after the start, when the first servers have registered.
-No upload is dropped. Segments flow after 8 to 11.5 s, which etcd, the restart epochs and the publishers' slow start decide. The backlog then keeps the cores saturated, and new viewers refused, for about 10 s more.
+Segments flow after 8 to 11.5 s, which etcd, the restart epochs and the publishers' slow start decide. The backlog then keeps the cores saturated, and new viewers refused, for about 10 s more.
 
 The first run had 890 violations, with a late load generator: 320 viewers were shed during that backlog. The second had 100. The sampled skips of that run were the marker of the jump in numbers,
 delivered 1.4 s after the fault's excuse had ended. The checker is unchanged.
+
+The two final runs had 335 and 554 violations, and dropped two uploads each. Their first acknowledgements came 9.8 s after the start at the median, against 8.5 and 8.8 s in the runs above, and 8.0 s before this change.
+**So the first saves are later than before.** We suspect that the early handshakes delay the directory nodes, which have a low priority and started up to 7.7 s late, and with them the restart epochs. It was not traced.
+
+## Segments of full size
+
+`BenchmarkServerLoss` writes to tmpfs, so it lacks the contention for a disk. With 300 viewers for each server, at 32 to 42% of its core, the resume p99 was 0.4 to 0.54 s before and after.
+Gaps were 23 and 0 before, and none after. The upload p99 was 5.5 and 2.7 s before, and 2.5 and 0.3 s after. It now has 450 viewers, with which only the new build was run, once. Its first version let viewers hash every body, and overloaded the load's two cores.
 
 ## The lab's share
 
@@ -64,6 +72,7 @@ delivered 1.4 s after the fault's excuse had ended. The checker is unchanged.
 |---|---|
 | A killed node freed its memory and sockets on the survivors' cores, and some viewers noticed the kill only after 1.3 s | It moves to the load's cores first. Viewers notice within 0.2 s |
 | A worker met the wave of dials with one processor, and added more only after it was late: 186 ms at p99 in a restart | It has all of them around a kill or a pause: 59 and 25 ms |
+| A later restart was 93 ms late again, during 100,000 dials to dead nodes | One refusal answers all dials of its address for 20 ms: 16 ms |
 | An emulated TCP handshake needs the server's `accept`, so a viewer in a listen backlog seems to be still dialing, and hedges sooner | None |
 
 ## A refusal that lasted
