@@ -26,7 +26,7 @@ const closeTimeout = 5 * time.Second
 // ErrSegmentDropped indicates that a segment was not acknowledged within MaxBacklog, or before an
 // outage ended its broadcast. It is not saved, unless the error also matches ErrOutcomeUnknown. The
 // stream continues with the next segment, and with a discontinuity if this one is lost.
-var ErrSegmentDropped = errors.New("segment was not acknowledged within the backlog limit")
+var ErrSegmentDropped = errors.New("segment was not acknowledged within the backlog limit, or before an outage closed it")
 
 // ErrOutcomeUnknown accompanies another error of PublishSegment if the whole segment was sent.
 var ErrOutcomeUnknown = errors.New("segment was sent and may be saved")

@@ -154,6 +154,7 @@ func TestRefusedPartsChangeNothing(t *testing.T) {
 			expectedType   api.ProblemType
 		}{
 			{withBody(newPartUpload(1, 1), 5), http.StatusConflict, api.ProblemContentConflict},
+			{newPartUpload(1, 2, api.HeaderLastPart), http.StatusConflict, api.ProblemContentConflict},
 			{newPartUpload(0, 2), http.StatusConflict, api.ProblemIndexPassed},
 			{newUpload("a", 1, []byte("whole")), http.StatusConflict, api.ProblemIndexPassed},
 			{newPartUpload(1, 4), http.StatusConflict, api.ProblemPredecessorMissing},

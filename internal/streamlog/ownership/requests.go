@@ -279,6 +279,11 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
 			"%s of broadcast %q is saved with other bytes", request.describeUpload(), request.BroadcastID)}
 	}
+	// An acknowledgement would state that the segment is whole.
+	if part, _ := saved.FindPart(request.Part.GetIndex()); request.Part != nil && request.Part.IsLast && !part.IsLast {
+		return &Outcome{Problem: api.NewProblem(http.StatusConflict, api.ProblemContentConflict,
+			"%s of broadcast %q is saved without %s", request.describeUpload(), request.BroadcastID, api.HeaderLastPart)}
+	}
 	isAssigned := request.assigned == entryKey{saved.Epoch, saved.GetPosition()}
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.window.retainSegment(saved.GetPosition())
