@@ -51,6 +51,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
 - [independent-recovery-test](independent-recovery-test.md): An independent test of the restore, the key table and the leases
+- [independent-test-of-parts](independent-test-of-parts.md): An independent test of parts and their crossings
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
 - [ingress-at-500-streams](ingress-at-500-streams.md): The ingress benchmark misses 500 streams
 - [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
@@ -80,6 +81,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
 - [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
+- [parts-delivery](parts-delivery.md): Publishing and delivering parts
 - [parts-log](parts-log.md): Parts in the log
 - [peer-transport](peer-transport.md): Connections between nodes
 - [placement-policy](placement-policy.md): Placement: what gets a raid to the join floor
