@@ -101,3 +101,5 @@ or the capacity that real servers reserve for repair; the simulator has neither.
 
 For about a second after the fault, servers keep three times their recent displaced viewers free, which closes most standbys to new viewers. Some of those use up their redirects and retry after 1 to 4 s. That is 0.015% of
 joins with equal servers, but 0.2% with mixed ones, whose background join p99.9 is then 3.4 s.
+
+With the same region cut off for 15 s instead, one valid run on real processes had no unexcused violation. The fault excused 289 skipped segments, and 2.9% of the joins were refused. A paused region was only simulated.
