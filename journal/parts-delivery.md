@@ -46,3 +46,20 @@ part is retried. The others have one attempt, and are repeated when the oldest h
   so the last part of a segment is now timed from that instant too.
 - **A shared disk.** While other work stalled `fsync`, a run on disk dropped 749 parts, some before its first fault, and the same run on tmpfs none. No whole-segment run was made during that stall.
 
+## Figures
+
+[Performance](../docs/performance.md#parts) has the final ones. All three targets are missed.
+
+| Run | Result |
+|---|---|
+| `kill-and-pause` with a seventh of the viewers, 3 servers, 2 cores | No violation. Resume after the pause, p99: 2,682 and 2,542 ms with parts, 4,221 without. One of the two runs skipped 138 segments, which a fault excused and which are untraced |
+| The same load with an announced raid, a partition and a restart of every node | No violation. 78 parts were dropped with their abandoned segments |
+| `kill-and-pause` at 0.0025 on disk, before the bound of 1 s was fixed | 662 violations: 618 slow saves, 30 drops, 14 late viewers. Not repeated on disk |
+| `raid-click` at 0.0025 on disk | The p99 of 514 ms. Its 50 violations were the slow saves of the warm-up, by the former timing |
+| `blackbox local --parts`, 260 s, nine faults including a restart of the cluster and the loss of both holders | No violation |
+| `tls-cadence-tail-parts` on two cores, with a warm-up of 4 s | 1.07 times the CPU time. Discarded: both runs had a backlog, in which viewers get whole segments. The result now counts the streamed ones |
+
+A segment in parts costs a server four wake-ups instead of one. With bodies of 1,500 bytes that is 2.4 times the CPU time, including four times the saves, so the lab needs more cores with `--parts`.
+On 6 cores, `partition-server` at 0.005 started at 87% CPU and never recovered from its first fault, without breaking a promise of safety. It has no control run without parts.
+
+Not tried: a profile of the streamed path, the trailer in the last part's write, `splice` for parts on plain TCP, and hashing a copy only once.
