@@ -28,6 +28,8 @@ In two runs the Go clients also lost acknowledgements, got broken and stalled bo
 | Window fetches, playlists, HLS files | 126,747, 51,321, 28,738 |
 | Violations | 1, the first find below |
 
+After the fixes, two more runs with 20 faults had no violation.
+
 **Single scenarios,** inside an open segment: a takedown, a key's replacement, an expiring signature, an end, a raid, a publisher that vanishes, ffmpeg's files, and malformed parts.
 Also parts on the stored data of the three releases; the expiry of segments that were open for 45 to 105 s; an interim copy followed by a takedown and a restore; and access checks at the priority listener.
 
@@ -37,7 +39,7 @@ Also parts on the stored data of the three releases; the expiry of segments that
 | The same with `pause-and-kill` alone, for 100 s on idle cores | 22,870 exchanges, 0 violations |
 | Lab, `--parts`, 1,087 viewers, a fifth of them slow, a raid and three partitions | 45,464 deliveries, 0 violations |
 | Lab, `random.yaml --scale 0.005 --parts`, at idle priority | 1,766 violations of lateness, skips and drops. Starved, so it shows only that no content, marker or order was wrong |
-| Lab, `partition-server.yaml --scale 0.005 --parts --hls-share 0.1`, 6 cores | 21,021 violations of the same kinds, with unanswered fetches. It used 5.2 cores before the first fault, and then had 303,284 timeouts of viewers. Not traced |
+| Lab, `partition-server.yaml --scale 0.005 --parts --hls-share 0.1`, 6 cores | 21,021 violations of the same kinds, with unanswered fetches. It used 5.2 cores before the first fault, and then had 303,284 timeouts of viewers. Not traced, and not compared with a run without parts |
 
 **Not tried:** real encoders and players with faults, relayed uploads and the backbone's limits beyond what those partitions caused, spill, BBR, early ports, and damage between replicas.
 
