@@ -63,6 +63,8 @@ which a first join lacks: on a longer path the second dial is canceled before it
 - `raid-announced` had a p99 of 175. The node counts the delay from the announcement's arrival, so each switch began 10 ms after the instant from which the lab timed it. With that corrected and the
   changes above, one run had 157.
 - With HLS players the background p99 was 727 to 905, with a connect stage of 139 to 425, and two of four runs were invalid. A player costs its worker about twice a Go viewer, so it now counts twice when workers are sized.
+  That gave a background p99 of 442 and 430, but a raid p99 of 412 and 350 instead of 296 and 284, and one run collapsed with a load generator that was 11 s late. The two series did not alternate,
+  and both lost CPU time to other tenants, so the cause of the raid's rise is open.
 
 ## Other workloads
 
@@ -83,8 +85,10 @@ Measured with `TestMeasureFirstFrame` on 6 cores, at 50 ms. The benchmark now ha
 
 | Step | Cold, at a directory node | Cold, at a server | After a raid |
 |---|---|---|---|
+| The earlier page, with this window | 671, 684, 717 | 632, 654, 659 | 301, 307, 308 |
 | One bundled script, the lookup inside the page, the segment requested with the playlist, progressive decoding | 571, 587 | 539, 550 | 305, 317 |
 | And `startFragPrefetch` | 475, 511 | 466, 466 | 196, 207 |
+| The same, repeated before the first row | 460, 494, 600 | 467, 490, 499 | 203, 213, 251 |
 
 The first four were not measured separately. They seemed to gain little, and the trace showed metadata 110 ms after `loadstart` however the segment arrived: hls.js had its playlist before its
 `MediaSource`, and waited for its next tick. A cold page now spends 106 on itself, about 190 on hls.js, and 85 on the decoder's first frame.
