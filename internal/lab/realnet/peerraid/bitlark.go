@@ -27,12 +27,17 @@ type Bitlark struct {
 	adminToken  string
 	entryList   atomic.Pointer[client.EntryList]
 	viewerCount atomic.Int64
+	// firstSaves has a channel for each stream, which is closed when its first segment is acknowledged.
+	firstSaves []chan struct{}
 }
 
 func formatStreamName(stream int) string { return fmt.Sprintf("stream-%d", stream) }
 
 func (b *Bitlark) startStack(ctx context.Context, run *run) error {
-	b.adminToken = rand.Text()
+	b.adminToken, b.firstSaves = rand.Text(), nil
+	for range run.Streams + run.Raids {
+		b.firstSaves = append(b.firstSaves, make(chan struct{}))
+	}
 	secretPath, err := run.writeFile("cluster-secret", rand.Text())
 	if err != nil {
 		return err
@@ -120,12 +125,20 @@ func (b *Bitlark) publishStream(ctx context.Context, run *run, stream int) error
 		if !timing.SleepFor(ctx, time.Until(run.getSegmentTime(stream, index))) {
 			return ctx.Err()
 		}
-		_, err = publisher.PublishSegment(ctx, client.Segment{Body: body})
+		if _, err = publisher.PublishSegment(ctx, client.Segment{Body: body}); err == nil && index == 0 {
+			close(b.firstSaves[stream])
+		}
 	}
 	return err
 }
 
 func (b *Bitlark) watchStream(ctx context.Context, run *run, stream int, transport http.RoundTripper, deliver func([]byte) error) error {
+	// A stream is offline until its first save, which a slow disk can delay. The wait counts toward the join time.
+	select {
+	case <-b.firstSaves[stream]:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	options := client.ViewerOptions{DirectoryURLs: []string{run.formatHostURL(run.front)}, Stream: formatStreamName(stream), Transport: transport}
 	options.ExactJoins = run.ExactJoins
 	if stream >= run.Streams { // At servers, the ramp of the background viewers would be a raid on every stream.

@@ -1,6 +1,7 @@
 package peerraid
 
 import (
+	"context"
 	"math"
 	"os"
 	"os/exec"
@@ -10,9 +11,20 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
+
+// delayedBitlark saves no segment of a background stream until all its viewers have arrived.
+type delayedBitlark struct{ *Bitlark }
+
+func (b delayedBitlark) publishStream(ctx context.Context, run *run, stream int) error {
+	if stream < run.Streams {
+		timing.SleepFor(ctx, time.Until(run.startedAt.Add(rampStart+rampDuration)))
+	}
+	return b.Bitlark.publishStream(ctx, run, stream)
+}
 
 // The only time that the test checks is a lower bound, which a busy machine cannot break.
 func TestEachStackServesEveryRaidViewer(t *testing.T) {
@@ -24,8 +36,9 @@ func TestEachStackServesEveryRaidViewer(t *testing.T) {
 		stack    Stack
 		programs []string
 	}{
-		"bitlark": {&Bitlark{Executable: testcluster.GetBinaryPath("bitlark")}, []string{"tc"}},
-		"haproxy": {HAProxy{BalanceFactor: 110, CacheLock: true, MaxPollDelay: time.Second}, []string{"tc", "haproxy", "nginx"}},
+		"bitlark":                    {&Bitlark{Executable: testcluster.GetBinaryPath("bitlark")}, []string{"tc"}},
+		"bitlark-delayed-first-save": {delayedBitlark{&Bitlark{Executable: testcluster.GetBinaryPath("bitlark")}}, []string{"tc"}},
+		"haproxy":                    {HAProxy{BalanceFactor: 110, CacheLock: true, MaxPollDelay: time.Second}, []string{"tc", "haproxy", "nginx"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
