@@ -75,6 +75,6 @@ func TestViewersOfPartsContinueThroughATakeoverInsideASegment(t *testing.T) {
 	}
 	waitForSegments(1)
 	time.Sleep(2 * client.DefaultPartDuration) // The middle of the next segment.
-	c.KillNode(string(c.GetStream("demo").Owner))
+	c.KillNode(c.GetStream("demo").Owner)
 	waitForSegments(2)
 }

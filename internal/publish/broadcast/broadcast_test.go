@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,14 +18,14 @@ import (
 // outageTransport acknowledges every request, except between outageStart and outageEnd.
 type outageTransport struct {
 	outageStart, outageEnd time.Time
-	lastMethod             string
+	lastMethod             atomic.Value
 }
 
 func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if now := time.Now(); now.After(o.outageStart) && now.Before(o.outageEnd) {
 		return nil, io.ErrClosedPipe
 	}
-	o.lastMethod = request.Method
+	o.lastMethod.Store(request.Method)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
 }
 
@@ -51,8 +52,8 @@ func publishFile(t *testing.T, transport *outageTransport, segmentCount int) (sa
 			savedAt = append(savedAt, time.Since(startedAt).Round(time.Second))
 		}
 	})
-	if err != nil || transport.lastMethod != http.MethodDelete {
-		t.Fatalf("PublishSource = %v with last method %s, expected success and DELETE", err, transport.lastMethod)
+	if err != nil || transport.lastMethod.Load() != http.MethodDelete {
+		t.Fatalf("PublishSource = %v with last method %s, expected success and DELETE", err, transport.lastMethod.Load())
 	}
 	return savedAt, droppedCount
 }
