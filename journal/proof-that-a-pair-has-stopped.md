@@ -53,3 +53,6 @@ A `down` node also marks the health of streams `incomplete` until it is removed.
 Let both holders be partitioned with all voters, and let a copy of each of those disks start on the other side. That side observes exactly a restart of those servers.
 It must either recover, which gives two owners, or wait, in which case no power failure of a cluster heals by itself. The pair cannot stop instead, because it observes only an outage of etcd.
 Tolerating duplicates in k domains would need k more votes, and would delay each restart of both holders by 10 s; a cluster of three servers has no such votes. So k is 1, which is a choice, and the cloned site is the limit.
+
+With one voter, that voter needs no duplicate. Put it beside etcd and the copies of both holders. That side observes a reboot of both holders, and must recover.
+The pair observes the loss of etcd and of one failure domain, through which it must keep saving.

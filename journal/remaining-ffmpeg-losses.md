@@ -25,7 +25,7 @@ A successor waited 10 s for a file that another server had listed as blocked. It
 
 In one run file n is lost. In another it is delayed for D on its way, or at a server that reaches nobody. All other servers see the same until D. If they wait for n without a bound, the first run saves nothing more.
 If they save n+1 at any time T, then for D > T file n can only get a higher number than its successor, which breaks the order. So every design loses a file for some D.
-Our T of 2 s is a choice: it keeps a lost file from delaying its successor beyond the 6 s of freshness. The safe answer is 409, a discontinuity and a warning.
+Promise 6 acknowledges n+1 within 2 s, which bounds T, and so covers each delay above that. The safe answer is 409, a discontinuity and a warning.
 
 **Changed test.** The two cases with a delay of 7 and 12 s before any server now assert that answer.
 
