@@ -83,6 +83,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
 - [parts-delivery](parts-delivery.md): Publishing and delivering parts
 - [parts-log](parts-log.md): Parts in the log
+- [peer-raid-false-offline](peer-raid-false-offline.md): A 404 in peer-raid
 - [peer-transport](peer-transport.md): Connections between nodes
 - [placement-policy](placement-policy.md): Placement: what gets a raid to the join floor
 - [plain-write-path](plain-write-path.md): Plain write path

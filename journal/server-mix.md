@@ -13,7 +13,7 @@ The targets for a realistic mix are 0.85 of the CPU time of `61c0118` and 0.65 o
 |---|---|
 | The measured server had 250 backups, because its loopback address was a new failure domain. The older scenarios had the same address | Added nodes use the cluster's address |
 | Offloaded packets of 8 still gave 37 acknowledgements, since a receiver acknowledges as it reads | `quickack` on the clients' route: 127 |
-| With `--congestion-control bbr` on a fresh Zen 3 virtual machine, all six runs ended with a 307 or a stale replica, for both commits | **Not traced.** The other servers write 375 MB/s to memory that the machine has never touched, which is a suspect |
+| With `--congestion-control bbr` on a fresh Zen 3 virtual machine, all six runs ended with a 307 or a stale replica, for both commits | None: [BBR saturates the server's cores](#with-bbr) |
 
 ## Profile of 61c0118
 
@@ -49,7 +49,30 @@ Three alternating runs with CUBIC and 5 cores, on that machine while it was busy
 | Busy cores | 3.45, 3.48, 3.59 | 3.87, 3.51, 3.61 |
 | Peak MiB | 3,267, 3,420, 3,268 | 2,063, 2,048, 2,023 |
 
-Memory is at 0.63. **CPU time shows no gain**, at 1.04, although I had calculated 0.95. Five times as many collections may use it up; the next step is a run with `GOGC=100`, and a profile of both.
+Memory is at 0.63. **CPU time shows no gain**, at 1.04, although I had calculated 0.95. I suspected the five times as many collections, but they explain at most 3%, so the lower `GOGC` stays.
+Two alternating runs at `02b88a46`, with `GOGC=100` set for all processes:
+
+| | Default | `GOGC=100` |
+|---|---|---|
+| Busy cores | 3.15, 3.30 | 3.14, 3.20 |
+| Peak MiB | 2,004, 2,078 | 3,322, 3,223 |
+
+## With BBR
+
+The failure with `--congestion-control bbr` recurred in one run of one on the Zen 5, so untouched memory, my first suspect, is not needed to explain it.
+The server's five cores were 97 to 100% busy for the 6 s before the 307, and it logged `process lacks CPU time`. With CUBIC they were 62 to 72% busy after the joins.
+A server that lacks CPU time sends new viewers elsewhere by design, and the load generator follows no redirect. So this mix needs **over 1.5 times** CUBIC's CPU time with BBR, against 1.3 in `tls-cadence`.
+
+| Further runs | BBR | CUBIC |
+|---|---|---|
+| 1,250 viewers on five cores | Passed | Passed |
+| A tenth of the mix on one core | Both runs saturated it, and ended with too few outgoing copies | Both passed |
+| The same with 125 viewers | One passed; one saturated the core and ended likewise | Passed |
+
+Their CPU figures are unusable, because other programs shared the cores: CUBIC had 4.2 for half the viewers. Every failure had the warning. The stale replica did not recur.
+
+**Not measured:** where the time goes, and how many cores suffice. Without the `fq` qdisc, which this kernel lacks, TCP paces with a timer for each socket, and such timers are costly in a virtual machine.
+The next steps are a profile, and a run with `fq` and 8 cores.
 
 ## Earlier figures
 
