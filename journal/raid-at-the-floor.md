@@ -93,6 +93,10 @@ Measured with `TestMeasureFirstFrame` on 6 cores, at 50 ms. The benchmark now ha
 The first four were not measured separately. They seemed to gain little, and the trace showed metadata 110 ms after `loadstart` however the segment arrived: hls.js had its playlist before its
 `MediaSource`, and waited for its next tick. A cold page now spends 106 on itself, about 190 on hls.js, and 85 on the decoder's first frame.
 
+**Progressive decoding was removed again**; `0f9b154` has it. On busy cores `TestWatchPageReportsAudioThatItCannotPlay` stayed at "Joining" with its surround streams,
+which are probably its only ones with segments of several chunks. Without it, `aac-surround` passed three of three runs, but `aac-side-surround` still failed one of three.
+So another cause remains, such as `startFragPrefetch` or a change of pathway after the decoder's error. The table was not measured again.
+
 Not built: a session inside the page, since each link preview would take a slot; hls.js inside the page, which no browser could cache.
 
 ## Earlier figures

@@ -11,8 +11,6 @@ const MIN_SEGMENT_SECONDS = 2;
 /** The length of the window. */
 const WINDOW_SECONDS = 300;
 const MAX_RELOAD_INTERVAL_SECONDS = 4;
-/** Each chunk of a progressive download costs a pass of the transmuxer and an append. */
-const MIN_CHUNK_BYTES = 64 * 1024;
 
 // While navigator.onLine is false, hls.js neither repeats a failed request nor changes its server, and has no setting for that.
 // The value says nothing about a cluster on loopback. For any other, that wait lets the buffer play through an outage.
@@ -70,48 +68,6 @@ function buildLoadPolicy(firstByteTimeoutMs, errorRetryCount) {
 }
 
 /**
- * Passes the body to onChunk as it arrives, and returns an empty rest.
- * @param {Response} response
- * @param {(chunk: ArrayBuffer) => void} onChunk
- */
-async function readChunks(response, onChunk) {
-  const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
-  /** @type {Uint8Array[]} */
-  let pending = [];
-  for (let isDone = false; !isDone;) {
-    const { done, value = new Uint8Array() } = await reader.read();
-    isDone = done;
-    pending.push(value);
-    const byteCount = pending.reduce((sum, { length }) => sum + length, 0);
-    if (byteCount >= (isDone ? 1 : MIN_CHUNK_BYTES)) {
-      const chunk = new Uint8Array(byteCount);
-      pending.reduce((offset, piece) => (chunk.set(piece, offset), offset + piece.length), 0);
-      pending = [];
-      onChunk(chunk.buffer);
-    }
-  }
-  return new ArrayBuffer(0);
-}
-
-/**
- * Makes hls play the first segment of a session while that arrives. hls.js refuses its setting progressive for a custom loader,
- * and seeks to the start only once a whole segment is buffered.
- * @param {HlsInstance} hls
- */
-export function decodeFirstSegmentProgressively(hls) {
-  const seekToStart = () => {
-    const { media } = hls;
-    if (media?.buffered.length && media.currentTime < media.buffered.start(0)) {
-      media.currentTime = media.buffered.start(0);
-    }
-  };
-  hls.config.progressive = true;
-  hls.on(Hls.Events.BUFFER_APPENDED, seekToStart);
-  hls.once(Hls.Events.FRAG_PARSED, () => (hls.config.progressive = false));
-  hls.once(Hls.Events.FRAG_BUFFERED, () => hls.off(Hls.Events.BUFFER_APPENDED, seekToStart));
-}
-
-/**
  * Returns a loader that uses each of downloads once, and the network otherwise.
  * @param {Session["downloads"]} downloads
  */
@@ -133,31 +89,11 @@ function buildLoaderClass(downloads) {
       }
       downloads.delete(context.url);
       const start = performance.now();
-      download.then(async ({ response, text }) => {
-        let byteCount = 0;
-        /** @param {string | ArrayBuffer} data */
-        const reportProgress = (data) => {
-          byteCount += typeof data === "string" ? data.length : data.byteLength;
-          Object.assign(this.stats, { loaded: byteCount, total: byteCount, loading: { start, first: start, end: performance.now() } });
-          if (!this.#isCancelled) {
-            callbacks.onProgress?.(this.stats, context, data, response);
-          }
-        };
-        /** @type {string | ArrayBuffer} */
-        let data;
-        try {
-          // hls.js passes onProgress only while its setting progressive is true.
-          data = text ?? await (callbacks.onProgress ? readChunks(response, reportProgress) : response.arrayBuffer());
-        } catch (error) {
-          if (!this.#isCancelled) {
-            callbacks.onError({ code: 0, text: String(error) }, context, response, this.stats);
-          }
-          return;
-        }
-        if (byteCount === 0) {
-          reportProgress(data);
-        }
+      download.then(async ({ response, text }) => ({ response, data: text ?? await response.arrayBuffer() })).then(({ response, data }) => {
         if (!this.#isCancelled) {
+          const byteCount = typeof data === "string" ? data.length : data.byteLength;
+          Object.assign(this.stats, { loaded: byteCount, total: byteCount, loading: { start, first: start, end: performance.now() } });
+          callbacks.onProgress?.(this.stats, context, data, response);
           callbacks.onSuccess({ url: response.url, data, code: response.status }, this.stats, context, response);
         }
       }, () => this.#isCancelled || super.load(context, config, callbacks));

@@ -4,7 +4,7 @@
 /**
  * @typedef {{response: Response, text?: string}} Download A playlist has its text. The body of a segment is unread.
  * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
- * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isProgressive: boolean, isResumed: boolean, hasExpiredPosition: boolean, downloads: Map<string, Promise<Download>>}} Session
+ * @typedef {{entryUrl: string, playlistUrl: string, startSeconds: number, isResumed: boolean, hasExpiredPosition: boolean, downloads: Map<string, Promise<Download>>}} Session
  */
 
 /** A directory node and a server may each hold a join for 8 s. */
@@ -107,8 +107,7 @@ export async function openSession(entryUrl, position, playedNumber) {
     const download = ((usesEarlyResponse && earlyResponse) || fetchResponse(url, SEGMENT_TIMEOUT_MS)).then((response) => ({ response }));
     downloads.set(url, download);
     download.catch(() => downloads.delete(url));
-    const isResumed = Boolean(position);
-    return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isProgressive: !isResumed && uri.endsWith(".ts"), isResumed, hasExpiredPosition, downloads };
+    return { entryUrl, playlistUrl: playlistResponse.url, startSeconds, isResumed: Boolean(position), hasExpiredPosition, downloads };
   } finally {
     if (!usesEarlyResponse) {
       earlyController.abort();
