@@ -97,6 +97,9 @@ The first four were not measured separately. They seemed to gain little, and the
 which are probably its only ones with segments of several chunks. Without it, `aac-surround` passed three of three runs, but `aac-side-surround` still failed one of three.
 So another cause remains, such as `startFragPrefetch` or a change of pathway after the decoder's error. The table was not measured again.
 
+The backup variants were a wrong guess too: the page stayed at "Joining" in 2 of 96 runs without them, and 1 of 98 with them. By its source, hls.js resets its MediaSource after some decoding errors,
+which pauses the video, and at time 0 does not load again. The page's stall timeout exempted every paused video, and now exempts only one that the viewer has paused. That may also allow progressive decoding again.
+
 Not built: a session inside the page, since each link preview would take a slot; hls.js inside the page, which no browser could cache.
 
 ## Earlier figures

@@ -9,6 +9,7 @@ import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 /** @import { Position, Session, StatusError } from "./session.js" */
 
 const STALL_TIMEOUT_MS = 12_000;
+const AUTOPLAY_STATUS = "Press play";
 const OFFLINE_RETRY_MS = 3_000;
 const MAX_BACKOFF_MS = 8_000;
 /** Smaller differences of media time are corrections by hls.js or the decoder. */
@@ -306,7 +307,7 @@ export class Player {
     });
     hls.on(Hls.Events.MEDIA_ATTACHED, () => {
       if (!this.#isPaused) {
-        this.#video.play().catch((error) => error.name === "NotAllowedError" && (this.#status = "Press play"));
+        this.#video.play().catch((error) => error.name === "NotAllowedError" && (this.#status = AUTOPLAY_STATUS));
       }
     });
     hls.attachMedia(this.#video);
@@ -454,9 +455,11 @@ export class Player {
       return;
     }
     const details = this.#hls?.latestLevelDetails;
-    if (!details || this.#video.paused || this.getLatency() < TOLERANCE_SECONDS) {
+    // hls.js also pauses the video, when it resets its MediaSource after a decoding error.
+    const hasNothingToPlay = this.#video.paused ? this.#isPaused || this.#status === AUTOPLAY_STATUS : details && this.getLatency() < TOLERANCE_SECONDS;
+    if (!this.#hls || hasNothingToPlay) {
       this.#progressAt = performance.now(); // No other server has more to play.
-    } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + details.targetduration * 1000) {
+    } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + (details?.targetduration ?? 0) * 1000) {
       this.#retryJoin("Reconnecting");
     }
     if (details && !this.isLive && this.#video.currentTime < details.fragmentStart) {
