@@ -53,7 +53,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-recovery-test](independent-recovery-test.md): An independent test of the restore, the key table and the leases
 - [independent-test-of-parts](independent-test-of-parts.md): An independent test of parts and their crossings
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
-- [ingress-at-500-streams](ingress-at-500-streams.md): The ingress benchmark misses 500 streams
+- [ingress-at-500-streams](ingress-at-500-streams.md): The ingress at 500 streams
 - [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
 - [ingress-container](ingress-container.md): The container of the ingress's segments
 - [ingress-cost](ingress-cost.md): The cost of the ingress

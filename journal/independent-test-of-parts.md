@@ -80,3 +80,16 @@ The simulation starts the window of a segment that a read exposes first at one o
 | Duplicates of both holders with fewer than two voters | The linked proof covers duplicates of all voters, so it holds without a voter. It does not cover one voter that is not duplicated |
 | No number is reused after an undetected rollback | The [entry](external-etcd-starts.md) names a remainder that the fault model lacks: a swap in flight across the rollback. No separate etcd binary was run |
 | Silent damage, in the time that saves leave | Proved, and narrower than before |
+
+## The partition with and without parts, on enough cores
+
+`partition-server.yaml`, cut to 55 s with one partition of an owner and one of a source, at scale 0.005 with `--hls-share 0.1`. Three alternating runs on 32 cores:
+
+| | Whole segments | `--parts` |
+|---|---|---|
+| Busy cores, mean; peak | 3.4 to 3.5; 9.5 | 6.4 to 7.1; 12.1 |
+| Violations, all `overload/dropped` | 1, 1, 3 | 4, 1, 1 |
+| Excused skips | 0, 0, 0 | 0, 112, 36 |
+
+So the collapse above had 6 cores for a load that needs more on average. The drops are not traced. One run of `d59bba97` had one too: a closed or silent connection, about 9 s into the second partition.
+The lab also counts 404s "of a running broadcast". In one recorded run with parts, all 567 preceded their stream's first acknowledgement, in the warm-up.

@@ -93,12 +93,11 @@ Measured with `TestMeasureFirstFrame` on 6 cores, at 50 ms. The benchmark now ha
 The first four were not measured separately. They seemed to gain little, and the trace showed metadata 110 ms after `loadstart` however the segment arrived: hls.js had its playlist before its
 `MediaSource`, and waited for its next tick. A cold page now spends 106 on itself, about 190 on hls.js, and 85 on the decoder's first frame.
 
-**Progressive decoding was removed again**; `0f9b154` has it. On busy cores `TestWatchPageReportsAudioThatItCannotPlay` stayed at "Joining" with its surround streams,
-which are probably its only ones with segments of several chunks. Without it, `aac-surround` passed three of three runs, but `aac-side-surround` still failed one of three.
-So another cause remains, such as `startFragPrefetch` or a change of pathway after the decoder's error. The table was not measured again.
+**The page sometimes stayed at "Joining" for good.** The inline script that starts the join was `async`, so the bundle, which now loads sooner, could run first and find no session.
+That happened in 31 of 171 loads on busy cores. Without `async` the scripts run in their order, and the join still does not wait for hls.js. None of 323 loads then failed.
 
-The backup variants were a wrong guess too: the page stayed at "Joining" in 2 of 96 runs without them, and 1 of 98 with them. By its source, hls.js resets its MediaSource after some decoding errors,
-which pauses the video, and at time 0 does not load again. The page's stall timeout exempted every paused video, and now exempts only one that the viewer has paused. That may also allow progressive decoding again.
+Three guesses were wrong: progressive decoding, the backup variants (2 failures in 96 runs without them, and 1 in 98 with them), and a reset of the MediaSource by hls.js.
+**Progressive decoding was removed for the first guess, and is not restored;** `0f9b154` has it. The table was measured with it.
 
 Not built: a session inside the page, since each link preview would take a slot; hls.js inside the page, which no browser could cache.
 

@@ -53,9 +53,12 @@ func BenchmarkIngress(b *testing.B) {
 				ctx, cancel := context.WithCancel(b.Context())
 				defer cancel()
 				group, ctx := errgroup.WithContext(ctx)
-				for index := range *ingressStreamCount {
-					stream := ingressStream{name: fmt.Sprint("load-", index)}
-					stream.key = c.CreateKey(stream.name)
+				streams := make([]ingressStream, *ingressStreamCount)
+				for index := range streams { // This takes many seconds, so no stream may start yet.
+					streams[index].name = fmt.Sprint("load-", index)
+					streams[index].key = c.CreateKey(streams[index].name)
+				}
+				for index, stream := range streams {
 					group.Go(func() error {
 						timing.SleepFor(ctx, 2*time.Second*time.Duration(index)/time.Duration(*ingressStreamCount))
 						return sendLoad(ctx, stream.buildURL(baseURLs[protocol]), writes)

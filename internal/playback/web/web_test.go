@@ -26,6 +26,7 @@ func TestRoutes(t *testing.T) {
 	}{
 		{"/watch/Chess", http.StatusOK, `data-stream="chess" data-fallbacks="http://b&#34;&gt;&lt;script&gt;"`},
 		{"/watch/chess/", http.StatusOK, `data-stream="chess"`},
+		{"/watch/chess", http.StatusOK, `<script type="module">`}, // With async, the bundle could run before the join has started.
 		{"/watch/chess?region=west", http.StatusOK, `href="/hls/chess/index.m3u8?region=west"`},
 		{"/watch/go?region=west", http.StatusOK, `href="http://server/hls/go/index.m3u8?region=west"`},
 		{"/assets/watch.bundle.js", http.StatusOK, "class RaidCountdown"},

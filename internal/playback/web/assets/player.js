@@ -1,6 +1,6 @@
 // Plays a stream with hls.js. It keeps the viewer's slot, position and pause across joins.
 
-import { buildConfig, buildLatencyConfig, ForwardSyncHls } from "./hls-config.js";
+import { buildConfig, buildLatencyConfig, decodeFirstSegmentProgressively, ForwardSyncHls } from "./hls-config.js";
 import { RaidCountdown } from "./raid.js";
 import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 
@@ -9,7 +9,6 @@ import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 /** @import { Position, Session, StatusError } from "./session.js" */
 
 const STALL_TIMEOUT_MS = 12_000;
-const AUTOPLAY_STATUS = "Press play";
 const OFFLINE_RETRY_MS = 3_000;
 const MAX_BACKOFF_MS = 8_000;
 /** Smaller differences of media time are corrections by hls.js or the decoder. */
@@ -253,6 +252,9 @@ export class Player {
   #playSession(session) {
     this.hasExpiredPosition = session.hasExpiredPosition && !this.isLive;
     const hls = new ForwardSyncHls(buildConfig(session, this.isLive));
+    if (session.isProgressive) {
+      decodeFirstSegmentProgressively(hls);
+    }
     this.#hls = hls;
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
@@ -307,7 +309,7 @@ export class Player {
     });
     hls.on(Hls.Events.MEDIA_ATTACHED, () => {
       if (!this.#isPaused) {
-        this.#video.play().catch((error) => error.name === "NotAllowedError" && (this.#status = AUTOPLAY_STATUS));
+        this.#video.play().catch((error) => error.name === "NotAllowedError" && (this.#status = "Press play"));
       }
     });
     hls.attachMedia(this.#video);
@@ -455,11 +457,9 @@ export class Player {
       return;
     }
     const details = this.#hls?.latestLevelDetails;
-    // hls.js also pauses the video, when it resets its MediaSource after a decoding error.
-    const hasNothingToPlay = this.#video.paused ? this.#isPaused || this.#status === AUTOPLAY_STATUS : details && this.getLatency() < TOLERANCE_SECONDS;
-    if (!this.#hls || hasNothingToPlay) {
+    if (!details || this.#video.paused || this.getLatency() < TOLERANCE_SECONDS) {
       this.#progressAt = performance.now(); // No other server has more to play.
-    } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + (details?.targetduration ?? 0) * 1000) {
+    } else if (performance.now() - this.#progressAt > STALL_TIMEOUT_MS + details.targetduration * 1000) {
       this.#retryJoin("Reconnecting");
     }
     if (details && !this.isLive && this.#video.currentTime < details.fragmentStart) {
