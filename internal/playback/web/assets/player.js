@@ -1,6 +1,6 @@
 // Plays a stream with hls.js. It keeps the viewer's slot, position and pause across joins.
 
-import { buildConfig, buildLatencyConfig, decodeFirstSegmentProgressively, ForwardSyncHls } from "./hls-config.js";
+import { buildConfig, buildLatencyConfig, ForwardSyncHls } from "./hls-config.js";
 import { RaidCountdown } from "./raid.js";
 import { openSession, PLAYLIST_TIMEOUT_MS } from "./session.js";
 
@@ -252,9 +252,6 @@ export class Player {
   #playSession(session) {
     this.hasExpiredPosition = session.hasExpiredPosition && !this.isLive;
     const hls = new ForwardSyncHls(buildConfig(session, this.isLive));
-    if (session.isProgressive) {
-      decodeFirstSegmentProgressively(hls);
-    }
     this.#hls = hls;
     this.#progressAt = performance.now();
     this.#setPlaylistUrl(session.playlistUrl);
