@@ -136,6 +136,15 @@ At 8c6f5ed, on cores that were up to 96% busy, 369 uploads were dropped, 457 fet
 These were only sampled, and it was not shown that the promises excuse each.
 The checker at c0ef4fe covers about four fifths of the promises, many only in part; the others cover fewer. It omits scale, most of placement, several rules of admission, the browser players and the three-host deployment.
 
+## Since parts and shared standbys
+
+| Seen | Record |
+|---|---|
+| 1 to 4 dropped viewers in each run of `partition-server`, with and without parts, and at `d59bba97` | [The runs](independent-test-of-parts.md#the-partition-with-and-without-parts-on-enough-cores) |
+| 3 and 24 of 585 joins refused after the loss of a region, where the simulator refuses none | [Standbys](shared-standbys.md) |
+| Later first saves, and 2 dropped uploads, after a restart of all nodes | [Recovery](recovery-order.md) |
+| On an overloaded host, `TestRestoreBeforeAnyServerRunsKeepsNumbers` and `TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes` each got 200 for an upload that expects 201 | Once each. A retry after a 503 whose save had succeeded would explain it |
+
 ## The reproductions
 
 All 146 cases of the bugs that were known at 074a7c2 pass at 8c6f5ed, and the ten that race pass five times at ee271c1. Their harnesses now run `bitlark etcd init`, and five cases are adapted:
