@@ -118,8 +118,8 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.slot.audience.replica.IsDraining() {
 		return
 	}
-	if listening := s.options.Listening; listening != nil {
-		if timing.WaitForChange(ctx, listening, timeouts.HoldTime) != nil || !notify.IsClosed(listening) {
+	if serving := s.options.Serving; serving != nil {
+		if timing.WaitForChange(ctx, serving, timeouts.HoldTime) != nil || !notify.IsClosed(serving) {
 			return
 		}
 	}

@@ -175,10 +175,10 @@ func TestRaidIsWithdrawnWhileItsTargetHasNoProof(t *testing.T) {
 	})
 }
 
-func TestViewerIsNotMovedToAServerThatDoesNotListenYet(t *testing.T) {
+func TestViewerIsNotMovedToAServerThatDoesNotServeYet(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		listening := make(chan struct{})
-		f.servers["b"].options.Listening = listening
+		serving := make(chan struct{})
+		f.servers["b"].options.Serving = serving
 		f.startBroadcast()
 		link := f.joinViewers("a", 1)[0]
 		f.setRouteTarget("b")
@@ -195,7 +195,7 @@ func TestViewerIsNotMovedToAServerThatDoesNotListenYet(t *testing.T) {
 		if isMoved() {
 			t.Fatal("the viewer is redirected to a server without a listener")
 		}
-		if close(listening); !isMoved() {
+		if close(serving); !isMoved() {
 			t.Error("the viewer is not redirected although the target listens")
 		}
 	})

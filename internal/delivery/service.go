@@ -65,8 +65,8 @@ type Options struct {
 	SampleCPU func() admission.CPUSample
 	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
 	IsRecovering func() bool
-	// Listening, unless nil, is closed once viewers can connect to this server.
-	Listening <-chan struct{}
+	// Serving, unless nil, is closed once this server answers viewers.
+	Serving <-chan struct{}
 	// MayContinueResponse is access.Guard.MayContinueResponse. Only requests for parts need it.
 	MayContinueResponse func(stream, signature string) bool
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.

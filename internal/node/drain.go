@@ -47,7 +47,7 @@ func (s *server) StartDrainIfReplaceable(ctx context.Context, minOtherCount int)
 // GetState implements admin.Server.
 func (s *server) GetState() api.NodeState {
 	if !notify.IsClosed(s.drain.started) {
-		if !s.process.areTakedownsRecovered.Load() || !notify.IsClosed(s.listening) { // An ordinary start also refuses playback until it has read etcd.
+		if !s.process.areTakedownsRecovered.Load() || !notify.IsClosed(s.serving) { // An ordinary start also refuses playback until it has read etcd.
 			return api.NodeRecovering
 		}
 		return s.getRunningState()

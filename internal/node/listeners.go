@@ -32,13 +32,21 @@ func (m *member) servePublic(ctx context.Context, gate *startGate) error {
 		return err
 	}
 	m.tcp.applyTo(listener)
-	close(m.listening)
+	go func() {
+		select {
+		case <-gate.ready:
+			close(m.serving)
+		case <-ctx.Done():
+		}
+	}()
 	return httpserver.Serve(ctx, listener, gate, httpserver.Options{
 		TLSConfig: m.publicTLS, Connections: m.connections, CPUQueue: m.cpuQueue, Logger: m.Logger, Metrics: m.Metrics,
 	})
 }
 
-// servePriority serves the same routes with a backlog of its own, and without the limit of handshakes.
+// servePriority serves the same routes with a backlog of its own, and without the limit of handshakes. A publisher's
+// new connection then does not wait behind thousands of viewers, as in a restart of all nodes. It is off by default,
+// because it needs a second public port. Set priority-listen wherever nodes serve HTTPS. See journal/recovery-order.md.
 func (m *member) servePriority(ctx context.Context, gate *startGate) error {
 	if m.priorityAddress == "" || !gate.waitForAnswer(ctx) {
 		return nil

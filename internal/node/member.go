@@ -38,8 +38,8 @@ type member struct {
 	cpuMonitor  *cpu.Monitor
 	// priorityAddress is "" if the node has no such listener.
 	publicAddress, priorityAddress string
-	// listening is closed once the public listener is open.
-	listening chan struct{}
+	// serving is closed once the public listener is open, and the services answer its requests.
+	serving chan struct{}
 	// expectsResumes is true if the node had HTTPS viewers before its restart.
 	expectsResumes bool
 	privacy        *privacy.Policy
@@ -72,7 +72,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 		cpuQueue:        cpu.NewQueue(),
 		publicAddress:   settings.Listen,
 		priorityAddress: settings.PriorityListen,
-		listening:       make(chan struct{}),
+		serving:         make(chan struct{}),
 		isRecovering:    func() bool { return false },
 		self: cluster.Member{
 			ID:            cluster.NodeID(settings.ID),

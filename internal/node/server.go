@@ -145,7 +145,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsCongested:          s.cpuMonitor.IsCongested,
 		SampleCPU:            sampleCPU,
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
-		Listening:            s.listening,
+		Serving:              s.serving,
 		MayContinueResponse:  guard.MayContinueResponse,
 		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
