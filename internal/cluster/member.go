@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"net"
+
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // NodeID identifies a node across restarts.
@@ -84,8 +86,10 @@ type StreamLocation struct {
 	Epoch  uint64
 	Owner  NodeID
 	Backup NodeID
-	// BitrateBps is the declared peak bitrate of the newest broadcast.
+	// BitrateBps is the declared peak bitrate of the newest broadcast, or of its default rendition.
 	BitrateBps int64
+	// Renditions are those of the newest broadcast, with their current bitrates.
+	Renditions segment.Renditions `json:",omitzero"`
 	// Live is false after the newest broadcast has ended.
 	Live bool
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
@@ -49,6 +50,13 @@ type Upload struct {
 	RequestID uint64
 	// Run describes a file of ffmpeg, whose broadcast the owner chooses.
 	Run ownership.RunFile
+	// Renditions are all those of the broadcast, and Rendition names that of Body. Both are zero in a broadcast without renditions.
+	// The first upload fixes the names and the default, and a later one can raise the bitrates. BitrateBps is then unused.
+	// Index counts the segments, so it is the same in all renditions for the same media time.
+	Renditions segment.Renditions
+	Rendition  string
+	// Discontinuity is true if a whole segment does not continue the previous one.
+	Discontinuity bool
 	// Part, unless nil, makes Body and Duration those of a part. Duration is then required.
 	Part *PartUpload
 	// Body must not be modified after the call that receives it.

@@ -40,6 +40,12 @@ type Info struct {
 	PartCount int `json:",omitzero"`
 	// Checksum is that of the body from which the owner computed Digest, or 0 if it stored none.
 	Checksum Checksum `json:",omitzero"`
+	// IsGap is true if the rendition has no content for Number, and never will. Size is then 0, and Duration is that of another rendition.
+	IsGap bool `json:",omitzero"`
+	// FollowsGap is true if this rendition alone has lost content before the segment. Discontinuity and DiscontinuityCount
+	// are the same in all renditions, and so are Number, ProgramTimeNanos and SequenceOffset.
+	FollowsGap bool `json:",omitzero"`
+	RenditionRef
 	Timeline
 }
 
@@ -62,8 +68,10 @@ type Listing struct {
 	IsComplete bool
 }
 
-// Proof states that at ValidAt no segment above NewestNumber had been saved.
+// Proof states that at ValidAt no segment or gap above NewestNumber had been saved in one rendition.
 type Proof struct {
+	// RenditionRef is from the broadcast of the stream's newest save.
+	RenditionRef
 	NewestNumber uint64
 	// OpenNumber and OpenPartCount state that no part after those of that open segment had been saved. Both are 0 if none was open.
 	OpenNumber    uint64

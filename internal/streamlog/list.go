@@ -16,7 +16,12 @@ import (
 
 // ListWindow returns cluster.ErrStreamUnknown if there is no window.
 func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listing, error) {
-	response, err := s.listSegments(ctx, stream)
+	return s.ListRenditionWindow(ctx, stream, "")
+}
+
+// ListRenditionWindow is ListWindow in the rendition that selector resolves to. It includes the gaps.
+func (s *Service) ListRenditionWindow(ctx context.Context, stream, selector string) (segment.Listing, error) {
+	response, err := s.listSegments(ctx, stream, selector)
 	if err != nil {
 		return segment.Listing{}, err
 	}
@@ -30,9 +35,14 @@ func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listin
 // ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery
 // of a stream whose holders do not answer.
 func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
+	return s.ListRenditionUploads(ctx, stream, "")
+}
+
+// ListRenditionUploads is ListUploads in the rendition that selector resolves to. It includes the gaps.
+func (s *Service) ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.SegmentRecord, error) {
 	inspection := time.AfterFunc(ownerCheckDelay, func() { s.inspectStream(stream) })
 	defer inspection.Stop()
-	response, err := s.listSegments(ctx, stream)
+	response, err := s.listSegments(ctx, stream, selector)
 	records := make([]metadata.SegmentRecord, len(response.GetSegments()))
 	for index, described := range response.GetSegments() {
 		records[index] = logpb.DecodeSegment(described)
@@ -40,11 +50,11 @@ func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.Se
 	return records, err
 }
 
-func (s *Service) listSegments(ctx context.Context, stream string) (*logpb.DescribeResponse, error) {
+func (s *Service) listSegments(ctx context.Context, stream, selector string) (*logpb.DescribeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
-		if listing := s.requestListing(ctx, stream, route); listing != nil {
+		if listing := s.requestListing(ctx, stream, selector, route); listing != nil {
 			return listing, nil
 		}
 		record, err := s.lookUpRecord(ctx, stream)
@@ -59,7 +69,7 @@ func (s *Service) listSegments(ctx context.Context, stream string) (*logpb.Descr
 
 // requestListing returns the most complete listing of a current holder of route, or nil. It asks
 // both holders at once, and after one answer waits at most readHedgeDelay for a better one.
-func (s *Service) requestListing(ctx context.Context, stream string, route *logpb.Route) (best *logpb.DescribeResponse) {
+func (s *Service) requestListing(ctx context.Context, stream, selector string, route *logpb.Route) (best *logpb.DescribeResponse) {
 	if route.GetOwner() == "" {
 		return nil
 	}
@@ -71,7 +81,7 @@ func (s *Service) requestListing(ctx context.Context, stream string, route *logp
 	listings := make(chan *logpb.DescribeResponse, len(holders))
 	for _, id := range holders {
 		calls.Go(func() {
-			listings <- s.describeStream(ctx, id, &logpb.DescribeRequest{Stream: stream, ListSegments: true})
+			listings <- s.describeStream(ctx, id, &logpb.DescribeRequest{Stream: stream, ListSegments: true, Rendition: selector})
 		})
 	}
 	var timeout <-chan time.Time

@@ -30,18 +30,28 @@ const (
 // ReadSegment returns a segment of the window, from whichever server stores it. Its error is
 // segment.ErrNotSaved or segment.ErrExpired only if that is certain.
 func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
+	return s.ReadRenditionSegment(ctx, stream, "", number)
+}
+
+// ReadRenditionSegment is ReadSegment in the rendition that selector resolves to. A gap is a segment with IsGap.
+func (s *Service) ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error) {
 	if s.isTakenDown(stream, number) {
 		return nil, segment.ErrExpired
 	}
-	return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Number: number})
+	return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Rendition: selector, Number: number})
 }
 
 // ReadPart is ReadSegment for one part. A segment that was uploaded whole is its own part 0.
 func (s *Service) ReadPart(ctx context.Context, stream string, number uint64, index int) (*segment.Part, error) {
+	return s.ReadRenditionPart(ctx, stream, "", number, index)
+}
+
+// ReadRenditionPart is ReadPart in the rendition that selector resolves to. A gap has no part, so its error is segment.ErrExpired.
+func (s *Service) ReadRenditionPart(ctx context.Context, stream, selector string, number uint64, index int) (*segment.Part, error) {
 	if s.isTakenDown(stream, number) || index < 0 || index >= segment.MaxPartCount {
 		return nil, segment.ErrExpired
 	}
-	read, err := s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Number: number, PartIndex: new(uint32(index))})
+	read, err := s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Rendition: selector, Number: number, PartIndex: new(uint32(index))})
 	if err != nil {
 		return nil, err
 	}

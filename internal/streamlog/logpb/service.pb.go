@@ -7,14 +7,12 @@
 package logpb
 
 import (
+	accesspb "bitlark.example/bitlark/internal/access/accesspb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	accesspb "bitlark.example/bitlark/internal/access/accesspb"
 )
 
 const (
@@ -169,7 +167,12 @@ type SubmitRequest struct {
 	// Unless empty, the server to which the receiver passes the request.
 	RelayTarget string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
 	// Set if body is a part of the segment.
-	Part          *PartUpload `protobuf:"bytes,23,opt,name=part,proto3" json:"part,omitempty"`
+	Part *PartUpload `protobuf:"bytes,23,opt,name=part,proto3" json:"part,omitempty"`
+	// segment.Renditions.String, and the name of the rendition of body.
+	Renditions string `protobuf:"bytes,24,opt,name=renditions,proto3" json:"renditions,omitempty"`
+	Rendition  string `protobuf:"bytes,25,opt,name=rendition,proto3" json:"rendition,omitempty"`
+	// True if a whole segment does not continue the previous one.
+	Discontinuity bool `protobuf:"varint,26,opt,name=discontinuity,proto3" json:"discontinuity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +310,27 @@ func (x *SubmitRequest) GetPart() *PartUpload {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
+}
+
+func (x *SubmitRequest) GetRendition() string {
+	if x != nil {
+		return x.Rendition
+	}
+	return ""
+}
+
+func (x *SubmitRequest) GetDiscontinuity() bool {
+	if x != nil {
+		return x.Discontinuity
+	}
+	return false
 }
 
 // PartUpload is ownership.PartUpload.
@@ -620,6 +644,8 @@ type DescribeRequest struct {
 	SaveRecord bool `protobuf:"varint,5,opt,name=save_record,json=saveRecord,proto3" json:"save_record,omitempty"`
 	// Unless 0, a segment that the sender has failed to deliver to a client. The server keeps it for the retry.
 	RefusedNumber uint64 `protobuf:"varint,50,opt,name=refused_number,json=refusedNumber,proto3" json:"refused_number,omitempty"`
+	// Selects the rendition of list_segments.
+	Rendition string `protobuf:"bytes,6,opt,name=rendition,proto3" json:"rendition,omitempty"`
 	// The same as in SubmitRequest.
 	RelayTarget   string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -696,6 +722,13 @@ func (x *DescribeRequest) GetRefusedNumber() uint64 {
 		return x.RefusedNumber
 	}
 	return 0
+}
+
+func (x *DescribeRequest) GetRendition() string {
+	if x != nil {
+		return x.Rendition
+	}
+	return ""
 }
 
 func (x *DescribeRequest) GetRelayTarget() string {
@@ -810,7 +843,9 @@ type ReadRequest struct {
 	// True for a client's fetch, which yields to live deliveries. Otherwise the read is a copy.
 	LowPriority bool `protobuf:"varint,3,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
 	// Unset to read the whole segment.
-	PartIndex     *uint32 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3,oneof" json:"part_index,omitempty"`
+	PartIndex *uint32 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3,oneof" json:"part_index,omitempty"`
+	// Selects the rendition.
+	Rendition     string `protobuf:"bytes,5,opt,name=rendition,proto3" json:"rendition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +906,13 @@ func (x *ReadRequest) GetPartIndex() uint32 {
 		return *x.PartIndex
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetRendition() string {
+	if x != nil {
+		return x.Rendition
+	}
+	return ""
 }
 
 type ReadResponse struct {
@@ -1146,7 +1188,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\tR\x06backup\x12%\n" +
-	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xe2\x03\n" +
+	"\x0eformer_holders\x18\x04 \x03(\tR\rformerHolders\"\xc6\x04\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
@@ -1165,7 +1207,12 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x04open\x18\x15 \x01(\bR\x04open\x12)\n" +
 	"\x03run\x18\x16 \x01(\v2\x17.bitlark.ingest.RunFileR\x03run\x12!\n" +
 	"\frelay_target\x18< \x01(\tR\vrelayTarget\x12.\n" +
-	"\x04part\x18\x17 \x01(\v2\x1a.bitlark.ingest.PartUploadR\x04part\"\x88\x01\n" +
+	"\x04part\x18\x17 \x01(\v2\x1a.bitlark.ingest.PartUploadR\x04part\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x18 \x01(\tR\n" +
+	"renditions\x12\x1c\n" +
+	"\trendition\x18\x19 \x01(\tR\trendition\x12$\n" +
+	"\rdiscontinuity\x18\x1a \x01(\bR\rdiscontinuity\"\x88\x01\n" +
 	"\n" +
 	"PartUpload\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12%\n" +
@@ -1191,7 +1238,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x80\x02\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x9e\x02\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
@@ -1199,7 +1246,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x11unreachable_epoch\x18\x04 \x01(\x04R\x10unreachableEpoch\x12\x1f\n" +
 	"\vsave_record\x18\x05 \x01(\bR\n" +
 	"saveRecord\x12%\n" +
-	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12!\n" +
+	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12\x1c\n" +
+	"\trendition\x18\x06 \x01(\tR\trendition\x12!\n" +
 	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\x93\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
@@ -1212,13 +1260,14 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"diskFaults\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\xb1\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12!\n" +
 	"\flow_priority\x18\x03 \x01(\bR\vlowPriority\x12\"\n" +
 	"\n" +
-	"part_index\x18\x04 \x01(\rH\x00R\tpartIndex\x88\x01\x01B\r\n" +
+	"part_index\x18\x04 \x01(\rH\x00R\tpartIndex\x88\x01\x01\x12\x1c\n" +
+	"\trendition\x18\x05 \x01(\tR\trenditionB\r\n" +
 	"\v_part_index\"\xc2\x02\n" +
 	"\fReadResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x122\n" +
