@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -41,6 +42,9 @@ type PublisherOptions struct {
 	// BitrateBps is the peak bitrate, which servers reserve for each viewer. 0 selects the
 	// cluster's maximum.
 	BitrateBps int64
+	// Renditions, unless empty, are up to eight encodings of the broadcast, each with its own bitrate. Viewers get the highest
+	// by default. SelectRendition then uploads each.
+	Renditions []Rendition
 	// MaxBacklog is the age at which an unacknowledged segment is dropped, so that a broadcast
 	// returns to live after an outage. An upload that began earlier gets at least 5 s, and
 	// continues for as long as its body makes progress.
@@ -68,11 +72,17 @@ type Segment struct {
 	// CompletedAt is when the encoder finished the segment; MaxBacklog counts from it. The zero
 	// value selects the time of the call.
 	CompletedAt time.Time
+	// Index is used only with renditions. It counts the segments from 0, and is the same in all renditions for the same
+	// media time. A rendition omits the indexes that it lacks.
+	Index uint64
 }
 
 // Publisher uploads the segments of one stream in order. Only SendHeartbeats and GetBroadcastID may run concurrently with another method.
 type Publisher struct {
 	options PublisherOptions
+	*broadcastState
+	// rendition is empty except in the Publisher of a RenditionPublisher.
+	rendition string
 	// indexedBroadcastID is the broadcast to which nextIndex belongs.
 	indexedBroadcastID string
 	nextIndex          uint64
@@ -81,7 +91,14 @@ type Publisher struct {
 	isInterrupted bool
 	// hasUnclosedSegment is true if the latest segment of PublishParts has no last part that can be saved.
 	hasUnclosedSegment bool
-	isClosed           bool
+}
+
+// broadcastState is what the renditions of a Publisher share.
+type broadcastState struct {
+	renditions segment.Renditions
+	// retryMu is held during the OnRetry of a rendition.
+	retryMu  sync.Mutex
+	isClosed bool
 	// isOpened is true once OpenBroadcast has been called.
 	isOpened bool
 	// maxBitrateBps is the cluster's maximum, or 0 if it is unknown.
@@ -91,7 +108,8 @@ type Publisher struct {
 	baseURLs    []string   // The latest upload_urls, then options.URLs.
 	broadcastID string
 	// replacedErr is set once another broadcast has taken the stream from an opened one.
-	replacedErr error
+	replacedErr         error
+	renditionPublishers map[string]*RenditionPublisher
 }
 
 // NewPublisher validates options. It sends no request; OpenBroadcast or the first PublishSegment starts the broadcast.
@@ -119,7 +137,11 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.OnRetry == nil {
 		options.OnRetry = func(error) {}
 	}
-	publisher := &Publisher{options: options, baseURLs: options.URLs, hedgeDelay: maxUploadHedgeDelay}
+	state := &broadcastState{baseURLs: options.URLs, renditionPublishers: make(map[string]*RenditionPublisher)}
+	publisher := &Publisher{options: options, broadcastState: state, hedgeDelay: maxUploadHedgeDelay}
+	if err := publisher.SetRenditions(options.Renditions); err != nil {
+		return nil, err
+	}
 	publisher.replaceBroadcastID("")
 	publisher.indexedBroadcastID = publisher.broadcastID
 	return publisher, nil
@@ -138,8 +160,8 @@ func (p *Publisher) GetBroadcastID() string {
 // rejection, such as a bad key or an oversized body, is a *Problem. The Publisher remains usable
 // after any error.
 func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64, error) {
-	if p.isClosed {
-		return 0, ErrClosed
+	if err := p.checkUploader(); err != nil {
+		return 0, err
 	}
 	if segment.CompletedAt.IsZero() {
 		segment.CompletedAt = time.Now()
@@ -151,7 +173,11 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			return 0, fmt.Errorf("start another broadcast of stream %s: %w", p.options.Stream, err)
 		}
 	}
-	if segment.Discontinuity && p.nextIndex > 0 {
+	if p.rendition != "" {
+		if err := p.adoptIndex(segment.Index); err != nil {
+			return 0, err
+		}
+	} else if segment.Discontinuity && p.nextIndex > 0 {
 		p.nextIndex++ // The cluster marks an unused index as a discontinuity.
 	}
 	// An index is used once even if its outcome is unknown.
@@ -160,6 +186,9 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 	hasUnknownOutcome := false
 	for rejectionCount := 1; ; rejectionCount++ {
 		request := p.newUploadRequest(segment, p.nextIndex, deadline)
+		if p.rendition != "" && segment.Discontinuity {
+			request.header.Set(api.HeaderDiscontinuity, "true")
+		}
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.hedgeDelay = request.adaptHedgeDelay()
@@ -175,6 +204,8 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		}
 		if p.isInterrupted = isInterruption(err); p.isInterrupted {
 			// A new broadcast could give this segment a second number, and a retry can wait for minutes.
+			err = errors.Join(ErrSegmentDropped, err)
+		} else if p.rendition != "" && hasProblemType(err, api.ProblemContentConflict, api.ProblemIndexPassed) {
 			err = errors.Join(ErrSegmentDropped, err)
 		} else if canRetry {
 			p.options.OnRetry(err)
@@ -207,7 +238,7 @@ func (p *Publisher) Close(ctx context.Context) error {
 	defer closeDefaultTransport(p.options.Transport)
 	wasClosed := p.isClosed
 	p.isClosed = true
-	if wasClosed || (p.nextIndex == 0 && !p.isOpened) {
+	if wasClosed || (p.nextIndex == 0 && !p.isOpened && len(p.renditionPublishers) == 0) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
@@ -229,6 +260,9 @@ func (p *Publisher) resolveRejection(err error) bool {
 	switch problem.Type {
 	case api.ProblemBroadcastEnded:
 	case api.ProblemContentConflict, api.ProblemIndexPassed:
+		if p.rendition != "" { // The next index belongs to another media time.
+			return false
+		}
 		p.nextIndex++ // These bytes are not saved under this index, and never will be.
 	case api.ProblemStreamBusy:
 		return !p.isOpened
@@ -250,7 +284,9 @@ func (p *Publisher) startBroadcast(ctx context.Context, deadline time.Time) erro
 		p.replaceBroadcastID(p.indexedBroadcastID)
 	}
 	if broadcastID := p.GetBroadcastID(); broadcastID != p.indexedBroadcastID {
-		p.indexedBroadcastID, p.nextIndex = broadcastID, 0
+		if p.indexedBroadcastID = broadcastID; p.rendition == "" { // Renditions keep their shared indexes.
+			p.nextIndex = 0
+		}
 	}
 	p.isInterrupted = false
 	return nil
@@ -325,7 +361,10 @@ func (p *Publisher) newUploadRequest(segment Segment, index uint64, deadline tim
 	if p.maxBitrateBps != 0 {
 		bitrateBps = min(cmp.Or(bitrateBps, p.maxBitrateBps), p.maxBitrateBps)
 	}
-	if bitrateBps != 0 {
+	if p.rendition != "" {
+		request.query = "?" + api.QueryRendition + "=" + p.rendition
+		request.header.Set(api.HeaderRenditions, p.declareRenditions(bitrateBps).String())
+	} else if bitrateBps != 0 {
 		request.header.Set(api.HeaderBitrate, strconv.FormatInt(bitrateBps, 10))
 	}
 	if segment.ContentType != "" {

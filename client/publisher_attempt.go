@@ -104,7 +104,7 @@ func (a *uploadAttempt) recordConnection(info httptrace.GotConnInfo) {
 func (a *uploadAttempt) exchangeRequest(ctx context.Context, r *hedgedRequest) (acknowledgement, error) {
 	var upload acknowledgement
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: a.recordConnection})
-	request, err := http.NewRequestWithContext(ctx, r.method, joinURL(r.baseURLs[a.nodeIndex], r.path), nil)
+	request, err := http.NewRequestWithContext(ctx, r.method, joinURL(r.baseURLs[a.nodeIndex], r.path)+r.query, nil)
 	if err != nil {
 		return upload, err
 	}

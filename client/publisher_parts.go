@@ -48,8 +48,8 @@ type PartResult struct {
 // A part that is not saved within MaxBacklog, or whose segment the cluster has closed or abandoned, gets ErrSegmentDropped. So
 // does the rest of its segment. The next segment continues the stream with a discontinuity, so it should start at a keyframe.
 func (p *Publisher) PublishParts(ctx context.Context, parts <-chan Part, reportResult func(PartResult)) error {
-	if p.isClosed {
-		return ErrClosed
+	if err := p.checkUploader(); err != nil {
+		return err
 	}
 	window := &partWindow{publisher: p, reportResult: reportResult, finished: make(chan struct{}, 1)}
 	err := window.uploadParts(ctx, parts)
@@ -130,8 +130,8 @@ func (w *partWindow) uploadParts(ctx context.Context, parts <-chan Part) error {
 		case part, isOpen := <-input:
 			if !isOpen {
 				parts = nil
-			} else {
-				w.addPart(part)
+			} else if err := w.addPart(part); err != nil {
+				return err
 			}
 		case <-w.finished:
 		case <-ctx.Done():
@@ -140,13 +140,19 @@ func (w *partWindow) uploadParts(ctx context.Context, parts <-chan Part) error {
 	return context.Cause(ctx)
 }
 
-func (w *partWindow) addPart(part Part) {
+func (w *partWindow) addPart(part Part) error {
 	p := w.publisher
 	if part.CompletedAt.IsZero() {
 		part.CompletedAt = time.Now()
 	}
-	if w.current == nil || part.Discontinuity {
-		w.current = &partedSegment{index: p.nextIndex, hasDiscontinuity: part.Discontinuity || w.current == nil && p.hasUnclosedSegment}
+	var indexErr error
+	if w.current == nil || part.Discontinuity || (p.rendition != "" && part.Index != w.current.index) {
+		hasDiscontinuity := part.Discontinuity || p.hasUnclosedSegment
+		if p.rendition != "" {
+			hasDiscontinuity = hasDiscontinuity || part.Index != p.nextIndex
+			indexErr = p.adoptIndex(part.Index)
+		}
+		w.current = &partedSegment{index: p.nextIndex, hasDiscontinuity: hasDiscontinuity}
 		p.nextIndex++
 	}
 	w.uploads = append(w.uploads, &partUpload{Part: part, segment: w.current, partIndex: w.current.partCount})
@@ -155,6 +161,7 @@ func (w *partWindow) addPart(part Part) {
 	} else {
 		p.hasUnclosedSegment = true
 	}
+	return indexErr
 }
 
 // startUploads promotes the head, and sends each part that has no request. A part that would overtake its predecessors waits for them.
@@ -326,7 +333,9 @@ func (w *partWindow) startBroadcast(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("start another broadcast of stream %s: %w", p.options.Stream, err)
 	}
-	if p.nextIndex != nextIndex {
+	if p.rendition != "" { // The new broadcast does not begin with index 0.
+		head.segment.hasDiscontinuity = true
+	} else if p.nextIndex != nextIndex {
 		for _, upload := range w.uploads {
 			if upload.partIndex == 0 {
 				upload.segment.index = p.nextIndex

@@ -40,6 +40,7 @@ type hedgedRequest struct {
 	baseURLs   []string // In order of preference.
 	method     string
 	path       string
+	query      string // Empty, or with its question mark.
 	header     http.Header
 	body       []byte
 	onRetry    func(cause error)

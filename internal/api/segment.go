@@ -20,6 +20,9 @@ func SetSegmentHeaders(header http.Header, info segment.Info) {
 	header[HeaderDigest] = values[1:2:2]
 	header["Content-Type"] = values[2:3:3]
 	header["X-Content-Type-Options"] = noSniffValue
+	if name := info.GetRenditionName(); name != "" {
+		header[HeaderRendition] = []string{name}
+	}
 	isInert := contentType == defaultContentType || strings.HasPrefix(contentType, "video/") || strings.HasPrefix(contentType, "audio/")
 	if !isInert || strings.ContainsAny(contentType, ",+") {
 		// The broadcaster chose the type. A browser must not run the body as a page of this origin.
