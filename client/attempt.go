@@ -10,6 +10,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"reflect"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -39,7 +40,8 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 		started = v.newAttempt()
 	}
 	target := v.slotURL
-	if !step.IsPoll || v.getOffset() > 0 { // The Link of a response that has ended early would skip the rest of its segment.
+	// The Link of a response that has ended early would skip the rest of its segment. One from before SetSignature has the earlier signature.
+	if !step.IsPoll || v.getOffset() > 0 || !strings.Contains(target.RawQuery, v.options.Signature) {
 		target = v.buildLiveURL(step, &v.options)
 	}
 	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)

@@ -22,6 +22,7 @@ type commands struct {
 	Publish        PublishCommand        `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
 	Watch          WatchCommand          `cmd:"" help:"Receive a live stream."`
 	Key            KeyCommand            `cmd:"" help:"Create a stream key, and revoke the earlier one."`
+	Access         AccessCommand         `cmd:"" help:"Make a stream private or public."`
 	Sign           SignCommand           `cmd:"" help:"Sign a playback URL of a private stream."`
 	Raid           RaidCommand           `cmd:"" help:"Start synthetic viewers of a stream."`
 	AnnounceRaid   AnnounceRaidCommand   `cmd:"" help:"Send the audience of one stream to another, after a countdown."`

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"bitlark.example/bitlark/internal/access/signature"
+	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/config"
 )
@@ -13,7 +13,8 @@ import (
 // SignCommand signs a playback URL.
 type SignCommand struct {
 	StreamArguments
-	PlaybackSecretFile string        `type:"path" help:"The nodes' playback-secret-file. Its first line signs."`
+	PlaybackSecretFile string        `default:"bitlark-data/playback-secret" type:"path" help:"The nodes' playback-secret-file. Its first line signs. The default is that of bitlark dev."`
+	Viewer             string        `help:"Name of the viewer, which the signature then covers."`
 	ValidFor           time.Duration `default:"6h" help:"Playback stops after this time."`
 	Format             string        `enum:"hls,page,live,signature" default:"hls" help:"Print the URL of: hls, page or live; or only the signature."`
 }
@@ -31,7 +32,10 @@ func (c *SignCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	output := signature.CreateSignature(secrets[0], stream, time.Now().Add(c.ValidFor))
+	output, err := client.SignPlayback(secrets[0], stream, c.Viewer, time.Now().Add(c.ValidFor))
+	if err != nil {
+		return err
+	}
 	paths := map[string]string{"hls": "/hls/" + stream + "/index.m3u8", "page": "/watch/" + stream, "live": "/v1/streams/" + stream + "/live"}
 	if path, isURL := paths[c.Format]; isURL && len(c.URLs) > 0 {
 		output = strings.TrimSuffix(c.URLs[0], "/") + path + "?" + api.QuerySignature + "=" + output

@@ -7,7 +7,7 @@
 //
 // # Leases
 //
-// The access [Policy] of a stream is its latest takedown and whether it is private. A server may have missed a
+// The access [Policy] of a stream is its latest takedown and whether it is private, by a setting or by an admin call. A server may have missed a
 // change of that policy, so a successful response of [ClassViewer] needs a [Lease]: a statement that the server's
 // policy included every change that had been confirmed at Lease.IssuedAt. It lasts [LeaseDuration]. It has three sources:
 //
@@ -29,5 +29,6 @@
 //
 // A further kind of change gets that guarantee by becoming a field of Policy and of the stream's record, advancing
 // the version in etcd, and awaiting the same confirmation. A live request may be held for timeouts.HeaderDeadline after
-// its check. A takedown leaves it no segment, but a change that leaves the broadcast running must also wait that long.
+// its check. A takedown leaves it no segment, but a change that leaves the broadcast running must also wait that long,
+// as that of Policy.Access does.
 package access

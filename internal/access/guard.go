@@ -52,7 +52,7 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 // MayContinueResponse reports whether a server may add bytes to a response that has begun. signed is the signature of its request.
 func (g *Guard) MayContinueResponse(stream, signed string) bool {
 	lease := g.Leases.GetLease(stream)
-	return lease.IsValid() && (!lease.Policy.IsPrivate || signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
+	return lease.IsValid() && (!lease.Policy.NeedsSignature() || signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
 }
 
 func (g *Guard) getLease(stream string) Lease {
@@ -78,7 +78,7 @@ func (g *Guard) authorizeResponse(request *http.Request, stream string, takedown
 }
 
 func (g *Guard) checkSignature(request *http.Request, stream string, policy Policy) error {
-	if !policy.IsPrivate {
+	if !policy.NeedsSignature() {
 		return nil
 	}
 	_, signed := api.SplitTokenAndSignature(request)

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"bitlark.example/bitlark/internal/api"
 )
@@ -48,9 +49,12 @@ type Mux struct {
 // NewMux returns a Mux without routes.
 func NewMux(options Options) *Mux { return &Mux{options: options} }
 
-// Handle registers handler for an http.ServeMux pattern. It panics if class is invalid or cannot be checked.
+// Handle registers handler for an http.ServeMux pattern. It panics if class is invalid or cannot be checked, and
+// if pattern is a playback route of another class than ClassViewer.
 func (m *Mux) Handle(pattern string, class Class, handler http.Handler) {
 	switch viewers := m.options.Viewers; {
+	case class != ClassViewer && IsPlaybackRoute(pattern):
+		panic(fmt.Sprintf("playback route %q has access class %d, expected ClassViewer", pattern, class))
 	case class == ClassPublic, class == ClassSlotOwner, class == ClassPublisher:
 		m.routes.Handle(pattern, handler)
 	case class == ClassViewer && viewers != nil:
@@ -60,6 +64,12 @@ func (m *Mux) Handle(pattern string, class Class, handler http.Handler) {
 	default:
 		panic(fmt.Sprintf("route %q has access class %d, which this Mux cannot check", pattern, class))
 	}
+}
+
+// IsPlaybackRoute reports whether pattern matches GET requests below the two prefixes that serve streams.
+func IsPlaybackRoute(pattern string) bool {
+	path := strings.TrimPrefix(pattern, http.MethodGet+" ")
+	return strings.HasPrefix(path, "/hls/") || strings.HasPrefix(path, "/v1/streams/")
 }
 
 // HandleFunc is Handle for a function.

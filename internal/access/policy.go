@@ -2,6 +2,7 @@ package access
 
 import (
 	"bitlark.example/bitlark/internal/access/accesspb"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
@@ -9,12 +10,17 @@ import (
 type Policy struct {
 	// TakedownEpoch and TakenDownThrough are the Epoch and LastNumber of the stream's latest metadata.Takedown.
 	TakedownEpoch, TakenDownThrough uint64
-	// IsPrivate is true if each request needs a signature.
+	// IsPrivate is true if the stream matches a pattern of private-streams.
 	IsPrivate bool
-	// SealedSecrets are the encrypted playback secrets, if IsPrivate. Those with the highest SecretsVersion apply.
+	// Access is the latest change by the admin API.
+	Access cluster.AccessVersion
+	// SealedSecrets are the encrypted playback secrets, if NeedsSignature. Those with the highest SecretsVersion apply.
 	SealedSecrets  string
 	SecretsVersion int64
 }
+
+// NeedsSignature reports whether each request needs a signature.
+func (p Policy) NeedsSignature() bool { return p.IsPrivate || p.Access.IsPrivate() }
 
 // PolicySource has the policies that a node has applied. Its methods do no I/O.
 type PolicySource interface {
@@ -26,7 +32,7 @@ type PolicySource interface {
 // PolicyStore is the PolicySource of a server.
 type PolicyStore interface {
 	PolicySource
-	// MergePolicy returns once the takedown and the secrets of policy, or later ones, are applied.
+	// MergePolicy returns once the takedown, the access and the secrets of policy, or later ones, are applied.
 	// It ignores IsPrivate, which can be withdrawn, and so holds only as long as its lease.
 	MergePolicy(stream string, policy Policy)
 }
@@ -39,7 +45,7 @@ func CombinePolicies(a, b Policy) Policy {
 	if b.SecretsVersion > a.SecretsVersion {
 		a.SecretsVersion, a.SealedSecrets = b.SecretsVersion, b.SealedSecrets
 	}
-	a.IsPrivate = a.IsPrivate || b.IsPrivate
+	a.IsPrivate, a.Access = a.IsPrivate || b.IsPrivate, max(a.Access, b.Access)
 	return a
 }
 
@@ -50,7 +56,7 @@ func EncodePolicy(policy Policy) *accesspb.Policy {
 	}
 	return &accesspb.Policy{
 		TakedownEpoch: policy.TakedownEpoch, TakenDownThrough: policy.TakenDownThrough,
-		IsPrivate: policy.IsPrivate, SealedSecrets: policy.SealedSecrets, SecretsVersion: policy.SecretsVersion,
+		IsPrivate: policy.IsPrivate, AccessVersion: uint64(policy.Access), SealedSecrets: policy.SealedSecrets, SecretsVersion: policy.SecretsVersion,
 	}
 }
 
@@ -58,6 +64,6 @@ func EncodePolicy(policy Policy) *accesspb.Policy {
 func DecodePolicy(encoded *accesspb.Policy) Policy {
 	return Policy{
 		TakedownEpoch: encoded.GetTakedownEpoch(), TakenDownThrough: encoded.GetTakenDownThrough(),
-		IsPrivate: encoded.GetIsPrivate(), SealedSecrets: encoded.GetSealedSecrets(), SecretsVersion: encoded.GetSecretsVersion(),
+		IsPrivate: encoded.GetIsPrivate(), Access: cluster.AccessVersion(encoded.GetAccessVersion()), SealedSecrets: encoded.GetSealedSecrets(), SecretsVersion: encoded.GetSecretsVersion(),
 	}
 }

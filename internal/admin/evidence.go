@@ -14,9 +14,11 @@ import (
 type evidence struct {
 	record metadata.StreamRecord
 	// groups are the lease groups that must be unable to renew. A rotation has none.
-	groups   []metadata.LeaseGroup
-	roster   *cluster.Roster
-	receipts map[cluster.NodeID]receipt
+	groups []metadata.LeaseGroup
+	// permitsSaves is true for a change of access, which leaves the broadcast running. Only groups count then.
+	permitsSaves bool
+	roster       *cluster.Roster
+	receipts     map[cluster.NodeID]receipt
 	// removedIDs are the servers that an operator has declared permanently stopped.
 	removedIDs []cluster.NodeID
 	// areLeasesExpired is true if neither holder process had its etcd lease after receipts were collected.
@@ -24,7 +26,7 @@ type evidence struct {
 }
 
 func (e *evidence) isSufficient() bool {
-	return e.hasPairStopped() && !slices.ContainsFunc(e.groups, e.mayRenewLease)
+	return (e.permitsSaves || e.hasPairStopped()) && !slices.ContainsFunc(e.groups, e.mayRenewLease)
 }
 
 // hasReceipt reports whether process itself has answered.
@@ -100,7 +102,11 @@ func (e *evidence) listFailureDomains(group metadata.LeaseGroup) [][]metadata.Ho
 // listServers returns the processes whose receipts can be evidence, with the partner of each that is or was a holder.
 func (e *evidence) listServers() (processes []metadata.Holder, partners map[cluster.NodeID]cluster.NodeID) {
 	byID, partners := make(map[cluster.NodeID]metadata.Holder), make(map[cluster.NodeID]cluster.NodeID)
-	for _, group := range append(slices.Clone(e.groups), e.record.GetLeaseGroup()) {
+	groups := e.groups
+	if !e.permitsSaves {
+		groups = append(slices.Clone(groups), e.record.GetLeaseGroup())
+	}
+	for _, group := range groups {
 		for _, member := range group.Members {
 			byID[member.ID] = member
 		}

@@ -12,10 +12,11 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
-const maxRaidRequestBytes = 4096
+// maxRequestBytes limits the body of an admin call.
+const maxRequestBytes = 4096
 
 func (s *Service) announceRaid(ctx context.Context, writer http.ResponseWriter, request *http.Request, stream string) error {
-	raid, delay, err := parseRaidRequest(http.MaxBytesReader(writer, request.Body, maxRaidRequestBytes))
+	raid, delay, err := parseRaidRequest(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	if err != nil {
 		return err
 	}
@@ -40,15 +41,24 @@ func (s *Service) announceRaid(ctx context.Context, writer http.ResponseWriter, 
 	return nil
 }
 
-func parseRaidRequest(body io.Reader) (raid api.Raid, delay time.Duration, err error) {
-	var parsed api.RaidRequest
+// decodeRequestBody reads one JSON object into parsed. Its error shows expectedForm.
+func decodeRequestBody(body io.Reader, parsed any, expectedForm string) error {
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields() // A misspelled delay would send the audience at once.
-	if err = decoder.Decode(&parsed); err == nil && !errors.Is(decoder.Decode(new(any)), io.EOF) {
+	err := decoder.Decode(parsed)
+	if err == nil && !errors.Is(decoder.Decode(new(any)), io.EOF) {
 		err = errors.New("data follows the object")
 	}
 	if err != nil {
-		return raid, 0, api.NewInvalidRequest(`the body is not of the form {"to": "name", "delay_seconds": 10}: %v`, err)
+		return api.NewInvalidRequest("the body is not of the form %s: %v", expectedForm, err)
+	}
+	return nil
+}
+
+func parseRaidRequest(body io.Reader) (raid api.Raid, delay time.Duration, err error) {
+	var parsed api.RaidRequest
+	if err = decodeRequestBody(body, &parsed, `{"to": "name", "delay_seconds": 10}`); err != nil {
+		return raid, 0, err
 	}
 	if raid.To, err = api.ParseStreamName(parsed.To); err != nil {
 		return raid, 0, api.NewInvalidRequest("to: %v", err)

@@ -19,7 +19,7 @@ const voterDelay = timeouts.PathAllowance
 func (r Revoker) waitForEvidence(ctx context.Context, revocation metadata.Revocation, isTakedown bool) error {
 	if record := revocation.Unconfirmed; record.Revision != 0 {
 		err := repeatUntilConfirmed(ctx, func() *evidence {
-			found := r.collectEvidence(ctx, revocation, record, record.ListLeaseGroups())
+			found := r.collectEvidence(ctx, revocation, evidence{record: record, groups: record.ListLeaseGroups()})
 			revocation.NeedsVote = found.areLeasesExpired // A vote is final, so a pair with a lease is not asked for one.
 			return found
 		})
@@ -39,7 +39,7 @@ func (r Revoker) waitForEvidence(ctx context.Context, revocation metadata.Revoca
 			}
 		}
 		isRepeated = true
-		return r.collectEvidence(ctx, revocation, revocation.Record, nil)
+		return r.collectEvidence(ctx, revocation, evidence{record: revocation.Record})
 	})
 }
 
@@ -60,10 +60,10 @@ func repeatUntilConfirmed(ctx context.Context, collect func() *evidence) error {
 	}
 }
 
-// collectEvidence sends revocation to the servers of record and groups, until the evidence suffices or deliveryTimeout has passed.
-func (r Revoker) collectEvidence(ctx context.Context, revocation metadata.Revocation, record metadata.StreamRecord, groups []metadata.LeaseGroup) *evidence {
-	revocation.Epoch = record.Epoch
-	found := &evidence{record: record, groups: groups, roster: r.GetRoster(), receipts: make(map[cluster.NodeID]receipt)}
+// collectEvidence sends revocation to the servers that required names, until the evidence suffices or deliveryTimeout has passed.
+func (r Revoker) collectEvidence(ctx context.Context, revocation metadata.Revocation, required evidence) *evidence {
+	found := &required
+	revocation.Epoch, found.roster, found.receipts = found.record.Epoch, r.GetRoster(), make(map[cluster.NodeID]receipt)
 	if r.collectReceipts(ctx, revocation, found); !found.isSufficient() {
 		r.readRegistrations(ctx, found)
 	}

@@ -61,7 +61,7 @@ func (r Revoker) saveRevocation(ctx context.Context, revocation metadata.Revocat
 		}
 	}
 	if requests.Wait(); !isSaved.Load() {
-		return fmt.Errorf("the earlier key is revoked, but none of %d servers has confirmed that on disk; repeat the request: %w", len(servers), ctx.Err())
+		return fmt.Errorf("the change is stored, but none of %d servers has confirmed that on disk; repeat the request: %w", len(servers), ctx.Err())
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ type Metadata interface {
 	RemoveFormerServers(ctx context.Context, ids ...cluster.NodeID) error
 	StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error
 	TakeDownStream(ctx context.Context, stream string, retireRecord func(metadata.StreamRecord) metadata.StreamRecord) error
+	SetStreamAccess(ctx context.Context, stream string, isPrivate bool) error
 	DeleteRaid(ctx context.Context, stream string) error
 	WaitForStreamWatch(ctx context.Context) error
 	CheckHistoryIntact() error
@@ -53,6 +54,7 @@ type Options struct {
 	Metadata  Metadata
 	Directory Directory
 	Node      Node
+	Policies  access.PolicySource
 	// HasConfirmedPrivacy reports whether the registration of a server has every private stream.
 	HasConfirmedPrivacy func(cluster.Member) bool
 	Uploads             *health.Tracker
@@ -85,6 +87,7 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 		api.RouteStreamHealth: api.NewJSONHandler(s.getStreamHealth),
 		api.RouteAnnounceRaid: newStreamHandler(commandTimeout, s.announceRaid),
 		api.RouteCancelRaid:   newStreamHandler(commandTimeout, s.cancelRaid),
+		api.RouteSetAccess:    newStreamHandler(revocationTimeout, s.setStreamAccess),
 		api.RouteTakeDown:     newStreamHandler(revocationTimeout, s.takeDownStream),
 	} {
 		mux.Handle(pattern, access.ClassAdmin, handler)

@@ -131,8 +131,8 @@ func (n Node) checkNode() error {
 			problems = append(problems, fmt.Errorf("private-streams has %q, expected a-z, 0-9, _ and -, with * or ? as wildcards", pattern))
 		}
 	}
-	if (len(n.PrivateStreams) == 0) != (n.PlaybackSecretFile == "") {
-		problems = append(problems, errors.New("private-streams and playback-secret-file must be set together"))
+	if len(n.PrivateStreams) > 0 && n.PlaybackSecretFile == "" {
+		problems = append(problems, errors.New("private-streams needs playback-secret-file"))
 	}
 	if n.PeerTLS.CAFile != "" && (n.PeerTLS.CertFile == "" || n.PeerPlaintext) {
 		problems = append(problems, errors.New("peer-ca-file needs peer-cert-file, and excludes peer-plaintext"))

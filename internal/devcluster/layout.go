@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -130,7 +132,21 @@ func (l *layout) buildManifest() (Manifest, error) {
 	if !l.options.NoIngress {
 		err = l.addIngresses(&manifest, ingressAddresses, certificateFlags)
 	}
-	return manifest, errors.Join(l.err, err)
+	return manifest, errors.Join(l.err, err, l.addPlaybackSecret(&manifest))
+}
+
+// addPlaybackSecret creates a secret, unless the extra flags or the environment have that setting. The first directory
+// node gets it, and the other nodes take it from there.
+func (l *layout) addPlaybackSecret(manifest *Manifest) error {
+	const flag = "--playback-secret-file"
+	extraFlags := strings.Join(slices.Concat(l.options.ServerFlag, l.options.DirectoryFlag), " ")
+	if strings.Contains(extraFlags, flag) || os.Getenv("BITLARK_PLAYBACK_SECRET_FILE") != "" {
+		return nil
+	}
+	manifest.PlaybackSecretFile = filepath.Join(l.options.DataDir, "playback-secret")
+	first := &manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node Node) bool { return node.Role == cluster.RoleDirectory })]
+	first.Argv = append(first.Argv, flag+"="+manifest.PlaybackSecretFile)
+	return createSecretFile(manifest.PlaybackSecretFile)
 }
 
 func (l *layout) allocateAddress() (address string) {

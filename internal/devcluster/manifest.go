@@ -19,6 +19,8 @@ type Manifest struct {
 	AdminToken    string   `json:"admin_token"`
 	DirectoryURLs []string `json:"directory_urls"`
 	Nodes         []Node   `json:"nodes"`
+	// PlaybackSecretFile signs playback URLs. It is "" unless the cluster has created the secret.
+	PlaybackSecretFile string `json:"playback_secret_file,omitempty"`
 	// CAFile is the PEM authority of the nodes' certificate, or "" without Options.TLS.
 	CAFile string `json:"ca_file,omitempty"`
 	// RTMPURLs, SRTURLs and, with Options.TLS, RTMPSURLs have the ingress of each region.

@@ -25,6 +25,8 @@ type Backup struct {
 	KeyOrders map[string]uint64 `json:"key_orders,omitempty"`
 	// Takedowns has the latest of each stream. A key of the same stream was created after it.
 	Takedowns map[string]Takedown `json:"takedowns,omitempty"`
+	// AccessVersions has the latest change of access of each stream that has one.
+	AccessVersions map[string]cluster.AccessVersion `json:"access_versions,omitempty"`
 	// Histories keep a restore from reviving a broadcast that had ended at CreatedAt.
 	Histories map[string]StreamHistory `json:"histories,omitempty"`
 	// Servers are those whose reports a restore waits for.
@@ -51,7 +53,7 @@ func NewMaintenance(options Options) (*Maintenance, error) {
 // Close closes the connections.
 func (m *Maintenance) Close() { m.client.etcd.Close() }
 
-// CreateBackup reads the takedowns and the stream keys. Nodes may be running. It returns ErrHistoryLost for an
+// CreateBackup reads the stream keys, the takedowns and the changes of access. Nodes may be running. It returns ErrHistoryLost for an
 // etcd that is empty, fenced or being restored, whose backup would replace a complete one as the newest.
 func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (backup Backup, err error) {
 	err = m.ReadIntact(ctx, func() (err error) {
@@ -67,7 +69,11 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 		return Backup{}, err
 	}
 	digests, orders, takedowns := make(map[string][]byte), make(map[string]uint64), selectTakedowns(entries)
+	versions := make(map[string]cluster.AccessVersion)
 	for stream, entry := range entries {
+		if entry.Access != 0 {
+			versions[stream] = entry.Access
+		}
 		key := migrateCurrentEntry(entry, Takedown{}).Key
 		if orders[stream] = key.Order; key.Digest != nil {
 			digests[stream] = key.Digest
@@ -83,7 +89,7 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 	}
 	return Backup{
 		Version: store.FormatVersion, CreatedAt: now, KeyDigests: digests, KeyOrders: orders, Takedowns: takedowns, Histories: histories,
-		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses,
+		Servers: slices.Sorted(maps.Keys(addresses)), ServerAddresses: addresses, AccessVersions: versions,
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/batching"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -32,6 +34,7 @@ type commandKind string
 const (
 	commandRotateKey  commandKind = "key"
 	commandTakeDown   commandKind = "takedown"
+	commandSetAccess  commandKind = "access"
 	commandStoreRaid  commandKind = "raid"
 	commandDeleteRaid commandKind = "cancel"
 )
@@ -72,11 +75,11 @@ type streamChange struct {
 	key        *StreamKey
 	revokesKey bool
 	takedown   Takedown
+	// access is 0 if the access stays.
+	access cluster.AccessVersion
 }
 
-func (c streamChange) getKeyEntry() KeyEntry { return KeyEntry{Key: *c.key, Takedown: c.takedown} }
-
-// CommandStore applies each admin command at most once: key replacements, takedowns and announced raids.
+// CommandStore applies each admin command at most once: key replacements, takedowns, changes of access and announced raids.
 type CommandStore struct {
 	subject
 	membership   *Membership
@@ -92,22 +95,24 @@ func newCommandStore(shared subject, membership *Membership, streams *StreamStor
 }
 
 // commitCommand applies the result of buildChange at most once, and never after a later command of stream.
-// It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
-func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current StreamKey) (streamChange, error)) error {
+// The argument of buildChange has no Takedown. It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
+func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current KeyEntry) (streamChange, error)) error {
 	command, logKey := api.GetCommand(ctx), commandPrefix+stream
 	entry := commandEntry{Kind: kind, CallID: hashCallID(command.ID), RequestID: rand.Uint64()}
 	var change streamChange
 	for {
 		// A restore changes the other keys but not the log.
-		current, err := c.etcd.ReadBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream)
+		current, err := c.etcd.ReadBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream, accessPrefix+stream)
 		if err != nil {
 			return err
 		}
 		log, logErr := store.DecodeRead[commandLog](current[logKey])
 		key, err := decodeStreamKey(current[digestPrefix+stream], current[orderPrefix+stream])
-		if err := errors.Join(logErr, err); err != nil {
+		access, accessErr := store.DecodeRead[cluster.AccessVersion](current[accessPrefix+stream])
+		if err := errors.Join(logErr, accessErr, err); err != nil {
 			return err
 		}
+		delete(current, accessPrefix+stream) // The log or the generation changes with it.
 		delete(current, digestPrefix+stream) // The order changes with it.
 		if len(log.Entries) > 0 {            // Otherwise each collection would change the version of every stream.
 			delete(current, collectionKey)
@@ -121,11 +126,12 @@ func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind co
 		if store.GetModRevision(current[takedownPrefix+stream]) != 0 { // No first key follows a takedown, even one without an order.
 			key.Order = max(key.Order, migratedOrder)
 		}
-		if change, err = buildChange(key); err != nil {
+		previous := KeyEntry{Key: key, Access: access}
+		if change, err = buildChange(previous); err != nil {
 			return err
 		}
 		log.Entries = append(log.Entries[max(len(log.Entries)+1-commandLogLength, 0):], entry)
-		write := streamWrite{stream, change}
+		write := streamWrite{stream, previous, change}
 		write.conditions, write.writes = append(current.CompareUnchanged(), change.conditions...), append(change.writes, clientv3.OpPut(logKey, store.EncodeValue(log)))
 		revision, err := c.commitStreamWrite(ctx, write)
 		if err != nil {
@@ -160,8 +166,14 @@ func (c *CommandStore) formatVersion(current store.ReadSet) string {
 
 // streamWrite is the transaction of one command.
 type streamWrite struct {
-	stream string
+	stream   string
+	previous KeyEntry
 	streamChange
+}
+
+// getKeyEntry returns the entry after w, without an earlier takedown.
+func (w streamWrite) getKeyEntry() KeyEntry {
+	return KeyEntry{Key: *cmp.Or(w.key, &w.previous.Key), Takedown: w.takedown, Access: max(w.access, w.previous.Access)}
 }
 
 // commitStreamWrite returns the revision of write, or 0 if it was not applied.
@@ -169,7 +181,7 @@ func (c *CommandStore) commitStreamWrite(ctx context.Context, write streamWrite)
 	if write.key != nil {
 		write.writes = append(write.writes, buildKeyWrites(write.stream, *write.key)...)
 	}
-	if write.key != nil && !write.getKeyEntry().isFirstKey() {
+	if (write.key != nil || write.access != 0) && !write.getKeyEntry().isFirstKey() {
 		revision, err = c.submitRevocation(ctx, write)
 	} else {
 		var result store.TransactionResult

@@ -1,6 +1,10 @@
 package metadata
 
-import "bytes"
+import (
+	"bytes"
+
+	"bitlark.example/bitlark/internal/cluster"
+)
 
 // firstCountedOrder is the lowest StreamKey.Order that this release assigns. It exceeds the clock readings that
 // 61c0118 has stored as orders, and with a number floor it stays below 2^53, which every JSON tool preserves.
@@ -9,8 +13,9 @@ const firstCountedOrder = 1 << 52
 // KeyEntry is the access state of one stream. Each field has its own order and merges by itself, so a further
 // kind of state is a further field, with a rule in mergeKeyEntries and a prefix in listKeyEntries.
 type KeyEntry struct {
-	Key      StreamKey `json:"key,omitzero"`
-	Takedown Takedown  `json:"takedown,omitzero"`
+	Key      StreamKey             `json:"key,omitzero"`
+	Takedown Takedown              `json:"takedown,omitzero"`
+	Access   cluster.AccessVersion `json:"access,omitzero"`
 }
 
 // KeyEntries has a KeyEntry by stream.
@@ -28,14 +33,15 @@ func (k StreamKey) computeNextOrder(numberFloor uint64) uint64 {
 // isFirstKey reports whether the key is known to have no predecessor. A KeyTable omits such an entry, because its
 // loss revives nothing.
 func (e KeyEntry) isFirstKey() bool {
-	return e.Takedown.Epoch == 0 && e.Key.Digest != nil && e.Key.Order >= firstCountedOrder && e.Key.Order&1 == 0
+	return e.Takedown.Epoch == 0 && e.Access == 0 && e.Key.Digest != nil && e.Key.Order >= firstCountedOrder && e.Key.Order&1 == 0
 }
 
-// mergeKeyEntries returns the later key and the later takedown of two copies of one stream's entry.
+// mergeKeyEntries returns the later key, takedown and access of two copies of one stream's entry.
 func mergeKeyEntries(a, b KeyEntry) KeyEntry {
 	if b.Takedown.Epoch > a.Takedown.Epoch {
 		a, b = b, a
 	}
+	a.Access = max(a.Access, b.Access)
 	if precedesUnorderedTakedown(b, a.Takedown) {
 		return a
 	}
@@ -55,7 +61,7 @@ func mergeKeys(a, b StreamKey) StreamKey {
 }
 
 func (e KeyEntry) isEqual(other KeyEntry) bool {
-	return e.Key.Order == other.Key.Order && bytes.Equal(e.Key.Digest, other.Key.Digest) && e.Takedown.Epoch == other.Takedown.Epoch
+	return e.Key.Order == other.Key.Order && bytes.Equal(e.Key.Digest, other.Key.Digest) && e.Takedown.Epoch == other.Takedown.Epoch && e.Access == other.Access
 }
 
 // isKeyAmbiguous reports whether merged lacks the key of source only because the order of that key is unknown.

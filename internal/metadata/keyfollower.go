@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -90,13 +91,17 @@ func (f *keyFollower) followChanges(ctx context.Context) {
 	}
 }
 
-// loadFencedTakedowns merges the takedowns of an old copy of etcd, and the tables that nodes have written back.
+// loadFencedTakedowns merges the takedowns and the access of an old copy of etcd, and the tables that nodes have written back.
 func (f *keyFollower) loadFencedTakedowns(ctx context.Context) error {
 	takedowns, _, err := store.ListValues[Takedown](ctx, f.keys.etcd, takedownPrefix)
 	if err != nil {
 		return err
 	}
-	f.table.MergeEntries(BuildKeyEntries(nil, takedowns))
+	versions, _, err := store.ListValues[cluster.AccessVersion](ctx, f.keys.etcd, accessPrefix)
+	if err != nil {
+		return err
+	}
+	f.table.MergeEntries(addAccessVersions(BuildKeyEntries(nil, takedowns), versions))
 	if err := f.keys.MergeKeyCopies(ctx); err != nil {
 		return err
 	}
@@ -237,12 +242,16 @@ func (c *KeyStore) listKeyEntries(ctx context.Context) (KeyEntries, int64, error
 		return nil, 0, err
 	}
 	var orders map[string]keyOrder
-	var orderErr error
-	var orderList sync.WaitGroup
-	orderList.Go(func() { orders, _, orderErr = store.ListValuesAt[keyOrder](ctx, c.etcd, orderPrefix, revision) })
+	var versions map[string]cluster.AccessVersion
+	var orderErr, accessErr error
+	var lists sync.WaitGroup
+	lists.Go(func() {
+		versions, _, accessErr = store.ListValuesAt[cluster.AccessVersion](ctx, c.etcd, accessPrefix, revision)
+	})
+	lists.Go(func() { orders, _, orderErr = store.ListValuesAt[keyOrder](ctx, c.etcd, orderPrefix, revision) })
 	digests, _, err := store.ListValuesAt[[]byte](ctx, c.etcd, digestPrefix, revision)
-	orderList.Wait()
-	return BuildKeyEntries(buildStreamKeys(digests, orders), takedowns), revision, errors.Join(err, orderErr)
+	lists.Wait()
+	return addAccessVersions(BuildKeyEntries(buildStreamKeys(digests, orders), takedowns), versions), revision, errors.Join(err, orderErr, accessErr)
 }
 
 func buildStreamKeys[Order ~uint64](digests map[string][]byte, orders map[string]Order) map[string]StreamKey {

@@ -179,7 +179,7 @@ func mergeKeyCopies(copies ...KeyEntries) (merged KeyEntries, ambiguousStreams [
 	return merged, slices.Compact(ambiguousStreams)
 }
 
-// mergeKeysAndTakedowns stores the latest key and takedown of each stream among etcd, backup and the copies that nodes have
+// mergeKeysAndTakedowns stores the latest key, takedown and access of each stream among etcd, backup and the copies that nodes have
 // written back. It returns all takedowns and recovery.RestoreResult.AmbiguousStreams. It fails if store.GenerationKey loses
 // generationValue, and may be repeated.
 func (c *KeyStore) mergeKeysAndTakedowns(ctx context.Context, backup Backup, generationValue string) (map[string]Takedown, []string, error) {
@@ -187,7 +187,7 @@ func (c *KeyStore) mergeKeysAndTakedowns(ctx context.Context, backup Backup, gen
 	if err != nil {
 		return nil, nil, err
 	}
-	copies := []KeyEntries{stored, BuildKeyEntries(buildStreamKeys(backup.KeyDigests, backup.KeyOrders), backup.Takedowns)}
+	copies := []KeyEntries{stored, addAccessVersions(BuildKeyEntries(buildStreamKeys(backup.KeyDigests, backup.KeyOrders), backup.Takedowns), backup.AccessVersions)}
 	chunkKeys, err := c.listChunkKeys(ctx, keyCopyPrefix)
 	if err == nil {
 		err = c.readChunks(ctx, chunkKeys, func(_ string, entries KeyEntries) { copies = append(copies, entries) })
@@ -208,11 +208,15 @@ func (c *KeyStore) mergeKeysAndTakedowns(ctx context.Context, backup Backup, gen
 	return selectTakedowns(merged), ambiguousStreams, c.etcd.CommitInGeneration(ctx, generationValue, writes)
 }
 
-// buildEntryWrite returns a write of entry that applies unless the order of stream has changed after revision.
+// buildEntryWrite returns a write of entry that applies unless the order or the access of stream has changed after revision.
 func buildEntryWrite(stream string, entry KeyEntry, revision int64) clientv3.Op {
 	writes := buildKeyWrites(stream, entry.Key)
 	if entry.Takedown.Epoch != 0 {
 		writes = append(writes, clientv3.OpPut(takedownPrefix+stream, store.EncodeValue(entry.Takedown)))
 	}
-	return clientv3.OpTxn([]clientv3.Cmp{store.CompareNotChangedAfter(orderPrefix+stream, revision)}, writes, nil)
+	conditions := []clientv3.Cmp{store.CompareNotChangedAfter(orderPrefix+stream, revision)}
+	if entry.Access != 0 {
+		conditions, writes = append(conditions, store.CompareNotChangedAfter(accessPrefix+stream, revision)), append(writes, buildAccessWrite(stream, entry.Access))
+	}
+	return clientv3.OpTxn(conditions, writes, nil)
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 // snapshotRecordLength bounds the entries that one damaged record of a snapshot takes with it.
@@ -30,13 +32,16 @@ type KeyTableRecord struct {
 	Cursor KeyCursor `json:"cursor,omitzero"`
 }
 
-// KeyTable is a node's copy of all replaced keys and takedowns. It is safe for concurrent use.
+// KeyTable is a node's copy of all replaced keys, takedowns and changes of access. It is safe for concurrent use.
 //
 // Entries only merge and are never deleted, so no source can make the table older. The table has every change up to
 // its cursor, and may have later ones. A server keeps it on disk, and a restore merges the tables of all servers.
 type KeyTable struct {
 	updateMutex sync.Mutex // Serializes the updates, and guards observers.
 	observers   []*func(map[string]Takedown)
+
+	// accessByStream has each Access of entries that is not 0. Every playback request reads it, so it needs no lock.
+	accessByStream sync.Map
 
 	mu      sync.RWMutex // Guards the fields below.
 	entries KeyEntries
@@ -69,6 +74,20 @@ func (t *KeyTable) GetEntry(stream string) KeyEntry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.entries[stream]
+}
+
+// GetAccess is GetEntry(stream).Access without a lock or an allocation.
+func (t *KeyTable) GetAccess(stream string) cluster.AccessVersion {
+	stored, _ := t.accessByStream.Load(stream)
+	version, _ := stored.(cluster.AccessVersion)
+	return version
+}
+
+// MergeAccess is MergeEntries for the access of one stream. It takes no lock if the table is current.
+func (t *KeyTable) MergeAccess(stream string, version cluster.AccessVersion) {
+	if version > t.GetAccess(stream) {
+		t.MergeEntries(KeyEntries{stream: {Access: version}})
+	}
 }
 
 func (t *KeyTable) listEntries() KeyEntries {
@@ -108,6 +127,9 @@ func (t *KeyTable) MergeEntries(entries KeyEntries) {
 		}
 		t.entries[stream], t.changedEntries[stream] = merged, merged
 		t.changeCount++
+		if merged.Access != previous.Access {
+			t.accessByStream.Store(stream, merged.Access)
+		}
 		if merged.Takedown.Epoch != previous.Takedown.Epoch {
 			takedowns[stream] = merged.Takedown
 		}

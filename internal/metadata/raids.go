@@ -14,7 +14,7 @@ import (
 // StoreRaid replaces the raid of stream. etcd deletes it after lifetime. The error is an *api.Problem if
 // a takedown has ended the stream's last broadcast.
 func (c *CommandStore) StoreRaid(ctx context.Context, stream string, raid api.Raid, lifetime time.Duration) error {
-	err := c.commitCommand(ctx, stream, commandStoreRaid, func(StreamKey) (streamChange, error) {
+	err := c.commitCommand(ctx, stream, commandStoreRaid, func(KeyEntry) (streamChange, error) {
 		record, err := c.streams.GetStream(ctx, stream)
 		if err != nil {
 			return streamChange{}, err
@@ -36,7 +36,7 @@ func (c *CommandStore) StoreRaid(ctx context.Context, stream string, raid api.Ra
 
 // DeleteRaid deletes the raid of stream, if it has one.
 func (c *CommandStore) DeleteRaid(ctx context.Context, stream string) error {
-	err := c.commitCommand(ctx, stream, commandDeleteRaid, func(StreamKey) (streamChange, error) {
+	err := c.commitCommand(ctx, stream, commandDeleteRaid, func(KeyEntry) (streamChange, error) {
 		return streamChange{writes: []clientv3.Op{clientv3.OpDelete(store.RaidPrefix + stream)}}, nil
 	})
 	if err != nil {

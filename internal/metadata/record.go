@@ -89,6 +89,8 @@ type StreamRecord struct {
 	// lease group whose members have all missed it.
 	TakedownEpoch    uint64 `json:"takedown_epoch,omitempty"`
 	TakenDownThrough uint64 `json:"taken_down_through,omitempty"`
+	// Access is at least the stream's at Revision, for the same reason. SwapStream sets it.
+	Access cluster.AccessVersion `json:"access,omitempty"`
 }
 
 // Holder is one process incarnation of a server.

@@ -14,13 +14,14 @@ import (
 // unconfirmedPrefix has Revocation.Unconfirmed, so that a repeated call finds the servers that must confirm a takedown.
 const unconfirmedPrefix = store.KeyRoot + "unconfirmed-takedowns/"
 
-// Revocation brings the current key and takedown of a stream to a holder, which may be cut off from etcd.
+// Revocation brings the current key, takedown and access of a stream to a holder, which may be cut off from etcd.
 type Revocation struct {
-	Stream       string    `json:"stream"`
-	GenerationID string    `json:"generation_id"`
-	Revision     int64     `json:"revision"`
-	Key          StreamKey `json:"key"`
-	Takedown     Takedown  `json:"takedown,omitzero"`
+	Stream       string                `json:"stream"`
+	GenerationID string                `json:"generation_id"`
+	Revision     int64                 `json:"revision"`
+	Key          StreamKey             `json:"key"`
+	Takedown     Takedown              `json:"takedown,omitzero"`
+	Access       cluster.AccessVersion `json:"access,omitzero"`
 	// Epoch is the one whose holders must stop saving with an earlier key. NeedsVote asks its voters to close it.
 	Epoch     uint64 `json:"epoch"`
 	NeedsVote bool   `json:"needs_vote,omitempty"`
@@ -34,7 +35,7 @@ type Revocation struct {
 
 // ReadRevocation returns the current state of stream.
 func (c *CommandStore) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
-	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream), clientv3.OpGet(unconfirmedPrefix+stream))
+	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream), clientv3.OpGet(unconfirmedPrefix+stream), clientv3.OpGet(accessPrefix+stream))
 	result, err := c.etcd.Reads.CommitOperations(ctx, stream, reads...)
 	if err != nil {
 		return Revocation{}, fmt.Errorf("read stream %q: %w", stream, err)
@@ -44,10 +45,11 @@ func (c *CommandStore) ReadRevocation(ctx context.Context, stream string) (Revoc
 	takedown, err := store.DecodeRead[Takedown](result.Responses[4])
 	unconfirmed, unconfirmedErr := store.DecodeRead[StreamRecord](result.Responses[5])
 	unconfirmed.Revision = store.GetModRevision(result.Responses[5])
+	access, accessErr := store.DecodeRead[cluster.AccessVersion](result.Responses[6])
 	return Revocation{
 		Stream: stream, GenerationID: c.etcd.GetPosition().Generation.ID, Revision: result.Revision, Key: key, Takedown: takedown, Record: record, Unconfirmed: unconfirmed,
-		IsFirstKey: KeyEntry{key, takedown}.isFirstKey(),
-	}, errors.Join(recordErr, keyErr, unconfirmedErr, err)
+		Access: access, IsFirstKey: KeyEntry{key, takedown, access}.isFirstKey(),
+	}, errors.Join(recordErr, keyErr, unconfirmedErr, accessErr, err)
 }
 
 // ApplyRevocation makes this node refuse every key that precedes revocation, and adds revocation to its KeyTable.
@@ -55,7 +57,7 @@ func (c *CommandStore) ApplyRevocation(revocation Revocation) error {
 	if own := c.etcd.GetPosition().Generation.ID; revocation.GenerationID != own {
 		return fmt.Errorf("the revocation has generation %q, but this node has %q", revocation.GenerationID, own)
 	}
-	c.keys.keyFollower.applyEntries(KeyEntries{revocation.Stream: {revocation.Key, revocation.Takedown}}, revocation.Revision)
+	c.keys.keyFollower.applyEntries(KeyEntries{revocation.Stream: {revocation.Key, revocation.Takedown, revocation.Access}}, revocation.Revision)
 	return nil
 }
 

@@ -26,8 +26,8 @@ const (
 // RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
 func (c *CommandStore) RotateKey(ctx context.Context, stream string) (string, error) {
 	key := rand.Text()
-	err := c.commitCommand(ctx, stream, commandRotateKey, func(current StreamKey) (streamChange, error) {
-		return streamChange{key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current)}, revokesKey: current.Digest != nil}, nil
+	err := c.commitCommand(ctx, stream, commandRotateKey, func(current KeyEntry) (streamChange, error) {
+		return streamChange{key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current.Key)}, revokesKey: current.Key.Digest != nil}, nil
 	})
 	if err != nil {
 		return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)

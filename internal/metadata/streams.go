@@ -93,6 +93,11 @@ func (c *StreamStore) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 // The error is ErrMemberLive if one of record.ExpiredHolders holds its lease, or one of record.RemovedHolders is registered.
 // An end of record.BroadcastID that a server has written back is a conflict, until record has it.
 func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
+	return c.swapStream(ctx, record, c.keys.keyFollower.getAccessRevision())
+}
+
+// swapStream requires that the key table has the stream's access as of accessRevision. It starts again after a later change.
+func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, accessRevision int64) (current StreamRecord, swapped bool, err error) {
 	if err := c.keys.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
@@ -101,10 +106,10 @@ func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (curr
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
 	presentKey, absentKey := getStreamKey(record.Stream, record.isStoredAsRetired), getStreamKey(record.Stream, !record.isStoredAsRetired)
-	record.Writer = c.etcd.GetWriter()
+	record.Writer, record.Access = c.etcd.GetWriter(), max(record.Access, c.keys.GetKeyTable().GetAccess(record.Stream))
 	encoded := store.EncodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
-	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision))
+	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision), store.CompareNotChangedAfter(accessPrefix+record.Stream, accessRevision))
 	writes := []clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}
 	if record.Revision == 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
@@ -117,7 +122,7 @@ func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (curr
 		}
 		conditions = append(conditions, store.CompareColdStartFloor(record.ColdStartFloor))
 	}
-	conflictReads := buildStreamReads(record.Stream)
+	conflictReads := append(buildStreamReads(record.Stream), clientv3.OpGet(accessPrefix+record.Stream))
 	// The caller's record may lack the end of its broadcast: only GetStream adds the ends from before a restore.
 	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
 	checksEnd := c.etcd.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
@@ -141,13 +146,19 @@ func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (curr
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])
+	if changedAt := store.GetModRevision(response.Responses[2]); err == nil && current.Revision == record.Revision && changedAt > accessRevision {
+		if err := c.keys.keyFollower.mergeAccessRead(record.Stream, response.Responses[2]); err != nil {
+			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
+		}
+		return c.swapStream(ctx, record, changedAt)
+	}
 	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
 		return c.SwapStream(ctx, record)
 	}
 	if err != nil || !result.IsRepeated {
 		if checksEnd {
-			current.addEndedBroadcasts(response.Responses[2])
+			current.addEndedBroadcasts(response.Responses[3])
 		}
 		return current, false, err
 	}

@@ -25,7 +25,7 @@ type Takedown struct {
 // TakeDownStream deletes the key and the raid of stream, replaces its record by the result of
 // retireRecord, and stores a Takedown, all in one transaction.
 func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retireRecord func(StreamRecord) StreamRecord) error {
-	err := c.commitCommand(ctx, stream, commandTakeDown, func(key StreamKey) (streamChange, error) {
+	err := c.commitCommand(ctx, stream, commandTakeDown, func(entry KeyEntry) (streamChange, error) {
 		previous, err := c.ReadRevocation(ctx, stream)
 		if err != nil {
 			return streamChange{}, err
@@ -35,7 +35,7 @@ func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retire
 		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey = c.etcd.GetWriter(), true
-		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(key)}
+		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(entry.Key)}
 		return streamChange{
 			conditions: []clientv3.Cmp{store.CompareNotChangedAfter(activePrefix+stream, current.Revision), store.CompareNotChangedAfter(retiredPrefix+stream, current.Revision)},
 			writes: append(buildUnconfirmedWrites(previous.Record),

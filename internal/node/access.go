@@ -8,11 +8,20 @@ import (
 	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
+// policySource is the access.PolicySource of a directory node, whose forwarder applies the takedowns.
+type policySource struct{ member *member }
+
+func (p policySource) GetPolicy(stream string) access.Policy {
+	return p.member.privacy.BuildPolicy(stream, p.member.metadata.GetKeyTable().GetAccess(stream))
+}
+
+func (p policySource) GetSecrets() credentials.Secrets { return p.member.privacy.GetSecrets() }
+
 // policyStore is the access.PolicyStore of a server.
 type policyStore struct{ server *server }
 
 func (p policyStore) GetPolicy(stream string) access.Policy {
-	policy, takedown := p.server.privacy.GetPolicy(stream), p.server.ingest.GetTakedown(stream)
+	policy, takedown := policySource{p.server.member}.GetPolicy(stream), p.server.ingest.GetTakedown(stream)
 	policy.TakedownEpoch, policy.TakenDownThrough = takedown.Epoch, takedown.LastNumber
 	return policy
 }
@@ -26,6 +35,7 @@ func (p policyStore) MergePolicy(stream string, policy access.Policy) {
 		p.server.ingest.ApplyTakedown(stream, metadata.Takedown{Epoch: policy.TakedownEpoch, LastNumber: policy.TakenDownThrough})
 	}
 	p.server.privacy.MergeSecrets(policy)
+	p.server.metadata.GetKeyTable().MergeAccess(stream, policy.Access)
 }
 
 // renewLeases renews the server's lease from etcd until ctx ends.

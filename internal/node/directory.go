@@ -53,7 +53,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 		ReportFetch: fetchReporter.ReportFetch, ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
 		MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
-	guard := &access.Guard{Self: m.self.ID, Policies: m.privacy, Signer: m.signer}
+	guard := &access.Guard{Self: m.self.ID, Policies: policySource{m}, Signer: m.signer}
 	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
 	hls.RegisterSteering(mux, m.metadata, m.signer, service.DescribeAudience)
 	service.RegisterRoutes(mux)
@@ -62,7 +62,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 
 	adminService := admin.New(admin.Options{
 		Self: m.self, Transport: adminTransport, Metadata: revoker, Directory: service, Node: m, HasConfirmedPrivacy: m.privacy.IsConfirmedBy,
-		Uploads: m.uploads, IngressURLs: settings.IngressURLs, Logger: m.Logger,
+		Policies: guard.Policies, Uploads: m.uploads, IngressURLs: settings.IngressURLs, Logger: m.Logger,
 	})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())

@@ -59,7 +59,7 @@ func (k *keyring) loadCredentials(settings config.Node) (err error) {
 	if err = k.loadCommonCredentials(settings.Common, publicURL.Hostname()); err != nil {
 		return err
 	}
-	if len(settings.PrivateStreams) > 0 {
+	if settings.PlaybackSecretFile != "" {
 		if k.playbackSecrets, err = config.ReadSecretFile("playback-secret-file", settings.PlaybackSecretFile); err != nil {
 			return err
 		}

@@ -54,7 +54,7 @@ func (a *leaseAnswers) addAnswer(stream string, sender metadata.Holder, answer a
 		return access.Lease{}
 	}
 	group.byMember[sender] = answer
-	policy := access.Policy{TakedownEpoch: group.Record.TakedownEpoch, TakenDownThrough: group.Record.TakenDownThrough}
+	policy := access.Policy{TakedownEpoch: group.Record.TakedownEpoch, TakenDownThrough: group.Record.TakenDownThrough, Access: group.Record.Access}
 	var newestFirst []time.Time
 	for _, known := range group.byMember {
 		newestFirst = append(newestFirst, known.IssuedAt)

@@ -102,7 +102,7 @@ func TestLeaseHasThePolicyOfEveryMemberThatAnswers(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c, _ := startLeasedStream(t, 1, 4)
 		record := c.metadata.getRecord(testStream)
-		expected := access.Policy{IsPrivate: true, SealedSecrets: "sealed", SecretsVersion: 5, TakedownEpoch: 7, TakenDownThrough: 1}
+		expected := access.Policy{IsPrivate: true, Access: 9, SealedSecrets: "sealed", SecretsVersion: 5, TakedownEpoch: 7, TakenDownThrough: 1}
 		c.findServer(record.Voters[0]).policies.AddPolicy(testStream, expected)
 		time.Sleep(2 * timeouts.ProofInterval)
 		reader := c.findServer(record.Voters[1])

@@ -29,6 +29,7 @@ type Policy struct {
 	IsPrivate        bool                   `protobuf:"varint,3,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	SealedSecrets    string                 `protobuf:"bytes,4,opt,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty"`
 	SecretsVersion   int64                  `protobuf:"varint,5,opt,name=secrets_version,json=secretsVersion,proto3" json:"secrets_version,omitempty"`
+	AccessVersion    uint64                 `protobuf:"varint,6,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -98,18 +99,26 @@ func (x *Policy) GetSecretsVersion() int64 {
 	return 0
 }
 
+func (x *Policy) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
 var File_internal_access_accesspb_policy_proto protoreflect.FileDescriptor
 
 const file_internal_access_accesspb_policy_proto_rawDesc = "" +
 	"\n" +
-	"%internal/access/accesspb/policy.proto\x12\x0ebitlark.access\"\xcc\x01\n" +
+	"%internal/access/accesspb/policy.proto\x12\x0ebitlark.access\"\xf3\x01\n" +
 	"\x06Policy\x12%\n" +
 	"\x0etakedown_epoch\x18\x01 \x01(\x04R\rtakedownEpoch\x12,\n" +
 	"\x12taken_down_through\x18\x02 \x01(\x04R\x10takenDownThrough\x12\x1d\n" +
 	"\n" +
 	"is_private\x18\x03 \x01(\bR\tisPrivate\x12%\n" +
 	"\x0esealed_secrets\x18\x04 \x01(\tR\rsealedSecrets\x12'\n" +
-	"\x0fsecrets_version\x18\x05 \x01(\x03R\x0esecretsVersionB2Z0bitlark.example/bitlark/internal/access/accesspbb\x06proto3"
+	"\x0fsecrets_version\x18\x05 \x01(\x03R\x0esecretsVersion\x12%\n" +
+	"\x0eaccess_version\x18\x06 \x01(\x04R\raccessVersionB2Z0bitlark.example/bitlark/internal/access/accesspbb\x06proto3"
 
 var (
 	file_internal_access_accesspb_policy_proto_rawDescOnce sync.Once

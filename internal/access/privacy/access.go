@@ -8,14 +8,18 @@ import (
 	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
-// GetPolicy implements access.PolicySource, without takedowns.
-func (p *Policy) GetPolicy(stream string) access.Policy {
+// GetPolicy implements access.PolicySource, without takedowns and changes by the admin API.
+func (p *Policy) GetPolicy(stream string) access.Policy { return p.BuildPolicy(stream, 0) }
+
+// BuildPolicy is GetPolicy for a stream whose latest change by the admin API is version.
+func (p *Policy) BuildPolicy(stream string, version cluster.AccessVersion) access.Policy {
 	current := p.getRules()
-	if !current.isPrivate(stream) {
-		return access.Policy{}
+	policy := access.Policy{IsPrivate: current.isPrivate(stream), Access: version}
+	if policy.NeedsSignature() {
+		newest := current.declarations[newestSecretsKey]
+		policy.SealedSecrets, policy.SecretsVersion = newest.SealedSecrets, newest.DeclaredAt
 	}
-	newest := current.declarations[newestSecretsKey]
-	return access.Policy{IsPrivate: true, SealedSecrets: newest.SealedSecrets, SecretsVersion: newest.DeclaredAt}
+	return policy
 }
 
 // GetSecrets implements access.PolicySource.
