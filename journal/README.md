@@ -58,6 +58,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ingress-container](ingress-container.md): The container of the ingress's segments
 - [ingress-cost](ingress-cost.md): The cost of the ingress
 - [ingress-protocols](ingress-protocols.md): The ingress's protocols and its place in the cluster
+- [ingress-srt-receiver](ingress-srt-receiver.md): An SRT receiver without the library's goroutines
 - [interim-copies](interim-copies.md): A second copy without etcd
 - [key-table](key-table.md): Every server keeps the whole table of replaced keys and takedowns
 - [known-violations-of-61c0118](known-violations-of-61c0118.md): The numbered violations of 61c0118

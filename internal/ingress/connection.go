@@ -55,8 +55,8 @@ func parseStreamKey(text string) (stream, key string, err error) {
 	return stream, key, nil
 }
 
-// recoverPanic returns the result of run, or errInternal if run panics.
-func recoverPanic(run func() error) (err error) {
+// RecoverPanic returns the result of run, or an error with the stack if run panics.
+func RecoverPanic(run func() error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("%w: panic: %v\n%s", errInternal, value, debug.Stack())

@@ -17,7 +17,7 @@ import (
 const (
 	// frameTimeout closes a connection that sends no frame, whatever else it sends.
 	frameTimeout = 15 * time.Second
-	// firstFrameAllowance covers the longest SRT latency and an encoder's lookahead.
+	// firstFrameAllowance covers an encoder's lookahead, and the longest wait for an SRT packet.
 	firstFrameAllowance = 10 * time.Second
 	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished part of a connection
 	// that broke earlier is discarded, because it could follow the segments of the encoder's next connection.
@@ -53,7 +53,7 @@ func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
 // receiveMedia returns nil after a clean stop.
 func (r *receiver) receiveMedia(ctx context.Context) error {
 	r.frameTimer = time.AfterFunc(frameTimeout, func() { r.cancel(fmt.Errorf("%w: no decodable frame for %v", errTimeout, frameTimeout)) })
-	err := recoverPanic(func() error { return r.connection.ReceiveMedia(r) })
+	err := RecoverPanic(func() error { return r.connection.ReceiveMedia(r) })
 	if r.frameTimer.Stop(); errors.Is(err, errInternal) || r.segmenterError != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (r *receiver) receiveMedia(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(recoverPanic(r.segmenter.Flush), err)
+	return cmp.Or(RecoverPanic(r.segmenter.Flush), err)
 }
 
 func (r *receiver) WriteFrame(frame elementary.Frame) error {
@@ -77,7 +77,7 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 }
 
 // takeActivity reports whether a frame has arrived since its previous call, or the first one is still due. Without the
-// latter, two encoders with a long SRT latency would replace each other. Any goroutine may call it.
+// latter, two encoders with a long lookahead would replace each other. Any goroutine may call it.
 func (r *receiver) takeActivity() bool {
 	return r.hasNewFrame.Swap(false) || (!r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance)
 }

@@ -57,7 +57,7 @@ func (s *Service) ServeConnection(ctx context.Context, protocol string, connecti
 	defer context.AfterFunc(connectionContext, func() { connection.Close() })()
 	current := &session{Service: s, protocol: protocol, connection: connection, cancel: cancel}
 	current.logger = s.options.Logger.With("protocol", protocol, "address", connection.RemoteAddr().String())
-	err := recoverPanic(func() error { return current.runSession(connectionContext) })
+	err := RecoverPanic(func() error { return current.runSession(connectionContext) })
 	result, level := classifyResult(err), slog.LevelWarn
 	s.metrics.connections.WithLabelValues(protocol, result).Inc()
 	if err == nil || errors.Is(err, errShutdown) {

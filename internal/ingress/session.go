@@ -106,7 +106,7 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 	group, uploadContext := errgroup.WithContext(context.WithoutCancel(ctx))
 	startTask := func(run func() error) {
 		group.Go(func() error {
-			err := recoverPanic(run)
+			err := RecoverPanic(run)
 			s.cancel(err)
 			return err
 		})

@@ -1,65 +1,94 @@
 package srt
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"slices"
 	"time"
 
-	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/crypto"
 	"github.com/datarhei/gosrt/packet"
 
 	"bitlark.example/bitlark/internal/ingress"
 	"bitlark.example/bitlark/internal/media"
 )
 
-// maxLatency is the time for which the receive buffer of 8,192 packets holds 10 Mbit/s.
-const maxLatency = 8 * time.Second
+const (
+	// minLatency and maxLatency bound the wait for a missing packet.
+	minLatency  = 120 * time.Millisecond
+	maxLatency  = 8 * time.Second
+	idleTimeout = 8 * time.Second
+	// announcedVersion is SRT 1.5.4, the first with the format of AES-GCM that the cipher has.
+	announcedVersion = 0x010504
+)
 
 var (
 	errBadMode         = errors.New("ingress only accepts broadcasts")
+	errBadOptions      = errors.New("SRT caller is not supported, expected version 1.3 or later in live mode, without bonding")
 	errWrongPassphrase = fmt.Errorf("%w: SRT passphrase is not in srt-passphrase-file", ingress.ErrUnauthorized)
 	errNoPassphrase    = fmt.Errorf("%w: SRT caller has no passphrase, and srt-require-passphrase is set", ingress.ErrUnauthorized)
 )
 
-// connection is an ingress.Connection.
+// connection is an ingress.Connection. Other goroutines use only inbox and unregister.
 type connection struct {
-	request  gosrt.ConnRequest
-	listener *socket
-	// closed ends at Close, which may precede the acceptance of request.
-	closed context.Context
-	cancel context.CancelFunc
+	route      route
+	peer       *peer
+	encryption Encryption
+	inbox      inbox
+	// unregister closes closed. It may precede the acceptance.
+	unregister func()
+	closed     chan struct{}
+
+	// handshake is the caller's conclusion, and then the answer to it.
+	handshake  packet.CIFHandshake
+	cipher     crypto.Crypto // nil without encryption.
+	passphrase string
 }
 
-func newConnection(request gosrt.ConnRequest, listener *socket) *connection {
-	c := &connection{request: request, listener: listener}
-	c.closed, c.cancel = context.WithCancel(context.Background())
-	return c
-}
-
-func (c *connection) RemoteAddr() net.Addr { return c.request.RemoteAddr() }
+func (c *connection) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(c.route.remote) }
 
 func (c *connection) Close() error {
-	c.cancel()
+	c.unregister()
 	return nil
 }
 
 func (c *connection) ReadStreamKey() (string, error) {
-	isCorrect := func(passphrase []byte) bool { return c.request.SetPassphrase(string(passphrase)) == nil }
-	if !c.request.IsEncrypted() && c.listener.encryption.IsRequired {
-		return "", errNoPassphrase
-	} else if c.request.IsEncrypted() && !slices.ContainsFunc(c.listener.encryption.Passphrases, isCorrect) {
-		return "", errWrongPassphrase
+	request := c.handshake
+	if request.Version != handshakeVersion || request.SRTHS == nil || request.SRTHS.SRTFlags.STREAM || !request.SRTHS.SRTFlags.REXMITFLG ||
+		request.HasGroup || (request.HasCongestionCtl && request.CongestionCtl != "live") {
+		return "", errBadOptions
 	}
-	return parseStreamID(c.request.StreamId())
+	if request.SRTKM != nil {
+		if err := c.createCipher(request.SRTKM); err != nil {
+			return "", err
+		}
+	} else if c.encryption.IsRequired {
+		return "", errNoPassphrase
+	}
+	return parseStreamID(request.StreamId)
+}
+
+func (c *connection) createCipher(material *packet.CIFKeyMaterialExtension) error {
+	mode, err := crypto.ModeOfKM(material)
+	if err == nil {
+		c.cipher, err = crypto.NewWithMode(int(material.KLen), mode)
+	}
+	if err != nil || (mode == crypto.ModeGCM && c.handshake.SRTHS.SRTVersion < announcedVersion) {
+		return fmt.Errorf("%w, with AES-CTR, or AES-GCM of version 1.5.4", errBadOptions)
+	}
+	for _, passphrase := range c.encryption.Passphrases {
+		if c.passphrase = string(passphrase); c.cipher.UnmarshalKM(material, c.passphrase) == nil {
+			return nil
+		}
+	}
+	return errWrongPassphrase
 }
 
 func (c *connection) Reject(cause error) {
 	reason := packet.REJX_DOWN
 	switch {
+	case errors.Is(cause, errBadOptions):
+		reason = packet.REJX_UNIMPLEMENTED
 	case errors.Is(cause, errWrongPassphrase):
 		reason = packet.REJ_BADSECRET
 	case errors.Is(cause, errNoPassphrase):
@@ -73,52 +102,41 @@ func (c *connection) Reject(cause error) {
 	case errors.Is(cause, ingress.ErrOverloaded):
 		reason = packet.REJX_OVERLOAD
 	}
-	c.request.Reject(reason)
+	c.handshake.HandshakeType = packet.HandshakeType(reason)
+	c.sendHandshake()
+}
+
+func (c *connection) sendHandshake() {
+	c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_HANDSHAKE}, &c.handshake)
+}
+
+// acceptCaller sends the conclusion, without a packet filter, and returns the latency.
+func (c *connection) acceptCaller() time.Duration {
+	answer, requested := &c.handshake, c.handshake.SRTHS
+	latency := max(time.Duration(requested.SendTSBPDDelay)*time.Millisecond, minLatency)
+	answer.SRTSocketId, answer.SynCookie, answer.HasSID, answer.HasFilter = c.route.socketID, 0, false, false
+	answer.MaxFlowWindowSize, answer.MaxTransmissionUnitSize = maxHeldCount, min(answer.MaxTransmissionUnitSize, maxDatagramBytes)
+	answer.SRTHS = &packet.CIFHandshakeExtension{
+		SRTVersion: announcedVersion, RecvTSBPDDelay: uint16(latency.Milliseconds()), SendTSBPDDelay: requested.RecvTSBPDDelay,
+		SRTFlags: packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
+	}
+	c.inbox.takeDatagrams()
+	c.sendHandshake()
+	return min(latency, maxLatency)
 }
 
 func (c *connection) ReceiveMedia(sink ingress.Sink) error {
-	socket, err := c.request.Accept()
-	if err != nil {
+	demuxer, firstNumber := media.NewDemuxer(sink), int64(c.handshake.InitialPacketSequenceNumber.Val())
+	defer c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+	r := &receiver{
+		connection: c, window: window{sink: demuxer, nextNumber: firstNumber}, latency: c.acceptCaller(), current: packet.NewPacket(nil),
+		confirmedNumber: firstNumber, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2,
+	}
+	// After any other end, the sink would take the buffered frame for activity of the encoder.
+	if err := r.receiveDatagrams(); !errors.Is(err, errCallerShutdown) {
 		return err
-	}
-	defer socket.Close()
-	defer context.AfterFunc(c.closed, func() { socket.Close() })()
-	var statistics gosrt.Statistics
-	socket.Stats(&statistics)
-	latency := time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
-	if latency > maxLatency {
-		return fmt.Errorf("SRT latency is %v, expected at most %v", latency, maxLatency)
-	}
-	c.listener.shutdowns.latencies.Store(socket.SocketId(), latency)
-	defer c.listener.shutdowns.latencies.Delete(socket.SocketId())
-	isCleanStop := func() bool { return errors.Is(socket.CloseReason(), gosrt.ErrPeerShutdown) }
-	if err := readPackets(isCleanStop, socket.ReadPacket, media.NewDemuxer(sink)); err != nil || isCleanStop() {
+	} else if err := r.window.writeHeld(time.Now()); err != nil {
 		return err
-	}
-	return errors.Join(io.ErrUnexpectedEOF, socket.CloseReason())
-}
-
-// readPackets returns nil once readPacket fails. It compares sequence numbers, because the library
-// drops packets, both late ones and those that its queue cannot hold, without telling its reader.
-func readPackets(isCleanStop func() bool, readPacket func() (packet.Packet, error), demuxer *media.Demuxer) error {
-	var expectedNumber *uint32
-	for next, _ := readPacket(); next != nil; next, _ = readPacket() {
-		number := next.Header().PacketSequenceNumber
-		if expectedNumber == nil {
-			expectedNumber = new(uint32)
-		} else if number.Val() != *expectedNumber {
-			if err := demuxer.MarkLoss(); err != nil {
-				return err
-			}
-		}
-		*expectedNumber = number.Inc().Val()
-		if err := demuxer.WriteInput(next.Data()); err != nil {
-			return err
-		}
-		next.Decommission()
-	}
-	if !isCleanStop() {
-		return nil // After an idle timeout, the sink would take the buffered frame for activity of the encoder.
 	}
 	return demuxer.Flush()
 }

@@ -1,18 +1,19 @@
 package srt
 
 import (
-	"io"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/datarhei/gosrt/circular"
 	"github.com/datarhei/gosrt/packet"
 
 	"bitlark.example/bitlark/internal/ingress/ingresstest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/mediatest"
 )
+
+const firstSequenceNumber = int64(packet.MAX_SEQUENCENUMBER - 3)
 
 func TestStreamIDForms(t *testing.T) {
 	for _, streamID := range []string{
@@ -36,23 +37,22 @@ func encodeMPEGTS(t testing.TB, seconds int, options string) []byte {
 
 // receiveDatagrams omits the datagram at lostIndex. The sequence numbers wrap.
 func receiveDatagrams(input []byte, datagramSize, lostIndex int) (*ingresstest.Recorder, error) {
-	recorder, datagrams, index := ingresstest.NewRecorder(), slices.Collect(slices.Chunk(input, datagramSize)), -1
-	err := readPackets(func() bool { return true }, func() (packet.Packet, error) {
-		if index++; index == lostIndex {
-			index++
+	recorder := ingresstest.NewRecorder()
+	demuxer := media.NewDemuxer(recorder)
+	ordered := window{sink: demuxer, nextNumber: firstSequenceNumber}
+	for index, datagram := range slices.Collect(slices.Chunk(input, datagramSize)) {
+		if index == lostIndex {
+			continue
+		} else if err := ordered.addPacket(wrapNumber(firstSequenceNumber+int64(index)).Val(), datagram, time.Now()); err != nil {
+			return recorder, err
 		}
-		if index >= len(datagrams) {
-			return nil, io.EOF
-		}
-		next := packet.NewPacket(nil)
-		next.Header().PacketSequenceNumber = circular.New(packet.MAX_SEQUENCENUMBER-3, packet.MAX_SEQUENCENUMBER).Add(uint32(index))
-		next.SetData(datagrams[index])
-		return next, nil
-	}, media.NewDemuxer(recorder))
-	if err == nil {
-		err = recorder.Flush()
 	}
-	return recorder, err
+	for _, finish := range []func() error{func() error { return ordered.writeHeld(time.Now()) }, demuxer.Flush, recorder.Flush} {
+		if err := finish(); err != nil {
+			return recorder, err
+		}
+	}
+	return recorder, nil
 }
 
 func decodeSegments(t *testing.T, recorder *ingresstest.Recorder) (frames []string) {

@@ -1,0 +1,10 @@
+// Package srt receives MPEG-TS from encoders that call over SRT, in live mode with handshake version 5 (draft-sharabayko-srt).
+//
+// One goroutine for each socket answers handshakes and appends datagrams to their connection's bounded inbox. The goroutine of
+// ingress.Service.ServeConnection does everything else. gosrt supplies only codecs and ciphers, because its connections run in
+// goroutines whose panics nobody can recover (journal/ingress-srt-receiver.md). The invariants are:
+//
+//   - A panic ends one connection, or drops one handshake.
+//   - A caller has no state before it returns its cookie.
+//   - Payloads reach the demultiplexer in order and without delay. A missing one is awaited for the latency, and then marked as lost.
+package srt

@@ -1,0 +1,27 @@
+# An SRT receiver without the library's goroutines
+
+One connection's input or panic must touch no other. gosrt runs two goroutines for each socket and three for each connection, none with a `recover`, and has no hook before its parser.
+
+## What can panic it
+
+Nothing that was found. A reading of 0.19.0's handshake, key material and control packets showed a length check before each access. A generator sent 2,990,400 random data and control packets in 100 s over
+5,310 accepted connections, some with forward error correction, without a panic. That proves little: a caller reaches the library's sender, its drift tracer and its FEC decoder, none of which an ingress needs.
+
+| Option | Why not |
+|---|---|
+| A newer version | 0.19.0 is the newest |
+| Validation before the library | It needs a second UDP hop, and knows only the inputs that someone has found |
+| A fork with `recover` | 17,000 lines to maintain, and a recovered goroutine can leave a shared lock held |
+| A process for SRT | A panic still ends every SRT connection |
+| **A receiver on the library's codecs and ciphers** | Chosen: about 450 lines |
+
+## The receiver
+
+A socket's reader only copies datagrams and answers handshakes, the latter under `recover`. All else runs in the connection's goroutine, which wakes every 10 ms instead of for each packet.
+
+It has no timestamp-based delivery. The next stage needs order and not pace, so a packet waits only while an earlier one is missing. That takes the caller's latency, 120 ms by default, off the path to the screen.
+It also removes three workarounds: the logger that postponed a shutdown, the check for silent drops, and the refusal of a latency above 8 s. A recovered loss now shows as jitter of about one round trip.
+
+Forward error correction is gone. A caller that asks for it is answered without it.
+
+libsrt 1.5.1 aborted when it renewed its key every 100 packets at 4 Mbit/s, also without loss. The guess is that it renewed twice between two acknowledgements, since this receiver sends no light ones. Every 600 packets works; the default is 16 million.
