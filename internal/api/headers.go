@@ -12,7 +12,7 @@ import (
 const exposedHeaders = HeaderSegment + ", " + HeaderGap + ", " + HeaderDiscontinuity + ", " +
 	HeaderRaid + ", " + HeaderRaidDelay + ", " + HeaderRaidID + ", " +
 	HeaderServer + ", " + HeaderOffset + ", " + HeaderBodyTimeout + ", " + HeaderStandby + ", " + HeaderRedirectReason + ", " +
-	HeaderRendition + ", " + HeaderDigest + ", Link, Location, Retry-After"
+	HeaderRendition + ", " + HeaderRenditions + ", " + HeaderMissing + ", " + HeaderDigest + ", Link, Location, Retry-After"
 
 // Header values that all responses share. They are never modified.
 var (

@@ -16,11 +16,12 @@ const toleratedRatePercent = 102
 // timeouts.OwedAge covers the copy to this server, the last transfer, and the next segments of other streams.
 const maxBurstTime = timeouts.OwedAge - timeouts.ResumeAllowance
 
-// audience is the viewers of one stream. It holds one reference to the replica while it has a slot
+// audience is the viewers of one rendition of a stream. It holds one reference to the replica while it has a slot
 // or a pending switch.
 type audience struct {
-	stream  string
-	replica *replica.Replica
+	// key is that of replica, which has a rendition of stream.
+	key, stream string
+	replica     *replica.Replica
 
 	// sampledViewerCount is the number of slots at the last maintenance.
 	sampledViewerCount atomic.Int32

@@ -21,18 +21,22 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
 		return causeFull
 	}
-	if s.Hops == 0 && (!options.Hub.HasReplica(s.Stream) || s.kind == placement.ViewerNew && service.isInReserve()) {
+	if s.Hops == 0 && (!options.Hub.HasReplica(s.resolveKey()) || s.kind == placement.ViewerNew && service.isInReserve()) {
 		if target := s.routeEntry(ctx); target.ID != "" {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
 	defer cancel()
-	source, err := options.Hub.AcquireReplica(ctx, s.Stream)
+	source, err := options.Hub.AcquireRendition(ctx, s.Stream, s.Rendition)
 	if errors.Is(err, cluster.ErrStreamUnknown) {
 		return s.newOfflineProblem()
 	} else if err != nil {
 		return causeStale
+	}
+	if err = s.checkRenditionKnown(source.GetSnapshot()); err != nil {
+		source.ReleaseReference()
+		return err
 	}
 	if err = service.slots.insertSlot(s, source); err == nil {
 		service.metrics.countAdmission(s)

@@ -49,7 +49,9 @@ type poll struct {
 	isOversized bool
 	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
 	refuseAt time.Time
-	streamed streamedBody
+	// missingNumber is the newest number if that is a gap, and otherwise 0.
+	missingNumber uint64
+	streamed      streamedBody
 	// linkValue and timeoutValue save the allocation of two header values.
 	linkValue, timeoutValue [1]string
 }
@@ -146,7 +148,7 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 		if wait, err = p.chooseNext(ctx, writer); wait.Changed != nil {
 			return wait, nil
 		}
-		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.slot.audience.replica.GetSnapshot().Ended) {
+		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.audience.replica.GetSnapshot().Ended) {
 			p.slot.applyUpdate(func(notified *slot) { notified.dueRaid = notice })
 		}
 		if err != nil {
@@ -200,7 +202,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 		transfer.Class, transfer.FlushAt = egress.ClassCatchUp, p.receivedAt
 		transfer.Deadline = timing.GetLater(p.choice.LatestStart, time.Now().Add(egress.MaxTimeoutDelay))
 	}
-	if hasGap || p.body.Discontinuity || p.followsSwitch() {
+	if hasGap || p.body.Discontinuity || p.body.FollowsGap || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	if offset := p.getOmittedBytes(p.body); offset > 0 {
@@ -224,7 +226,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 // leaves no slot here, and takes none from another server. sentNumber is 0 for a 204.
 func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
 	next := p.SessionRequest
-	next.resumeOffset = 0
+	next.resumeOffset, next.Rendition = 0, p.getSelector()
 	if next.Token, next.Hops = p.SignToken(), 0; sentNumber != 0 {
 		next.after, next.parts.offset = sentNumber, 0
 	}
@@ -232,6 +234,7 @@ func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
 	p.linkValue[0] = string(append(link, `>; rel="next"`...))
 	header["Link"] = p.linkValue[:]
 	p.setStandbyHeader(header)
+	p.setRenditionHeaders(header, sentNumber != 0)
 }
 
 // startDeadline tells the client and the connection when the body, which starts by startAt, must end.

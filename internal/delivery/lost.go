@@ -35,13 +35,13 @@ func (l lostBodies) addSlot(added *slot) {
 	}
 }
 
-// computeRequestKey identifies the request by its viewer and position. Without a token, joinAddress and userAgent stand
+// computeRequestKey identifies the request by its viewer, position and rendition. Without a token, joinAddress and userAgent stand
 // for the viewer, unless the address is loopback, which is that of every client behind a local proxy.
 func (p *poll) computeRequestKey(joinAddress netip.Addr, userAgent string) uint64 {
 	if joinAddress = joinAddress.Unmap(); joinAddress.IsValid() && !joinAddress.IsLoopback() {
-		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...)) ^ xxh3.HashString(userAgent)
+		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...)) ^ xxh3.HashString(userAgent+p.Rendition)
 	}
-	return p.claims.ViewerID + p.after
+	return p.claims.ViewerID + p.after + xxh3.HashString(p.Rendition)
 }
 
 // announceLostBodies tells the servers that are nearest to each region, including all of that region.

@@ -50,7 +50,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 			} else if visited.isValid() {
 				if visited.grantedBps < declaredBps {
 					table.raiseSlot(visited, declaredBps, reservedBps, requiredBps)
-				} else if visited.grantedBps = declaredBps; visited.bitrateBps != reservedBps {
+				} else if visited.grantedBps = declaredBps; visited.bitrateBps < reservedBps || visited.bitrateBps > reservedBps && !visited.kept.isActive(now) {
 					table.resizeSlot(visited, meanBps, reservedBps)
 				}
 				demand.addSlot(visited, declaredBps, requiredBps)

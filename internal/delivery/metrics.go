@@ -12,6 +12,7 @@ type metrics struct {
 	redirects         *prometheus.CounterVec
 	refusals          *prometheus.CounterVec
 	streamedResponses *prometheus.CounterVec
+	renditionChanges  *prometheus.CounterVec
 	deliveries        prometheus.Counter
 	failedDeliveries  prometheus.Counter
 	gaps              prometheus.Counter
@@ -46,6 +47,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		redirects:         newCounterVec("redirects_total", "Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
 		refusals:          newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link, address_limit, repeat_limit or oversized.", "cause"),
 		streamedResponses: newCounterVec("streamed_responses_total", "Responses with parts, by their end: whole, early or aborted.", "end"),
+		renditionChanges:  newCounterVec("rendition_changes_total", "Requests for another rendition: up, down, or denied for lack of capacity.", "outcome"),
 		deliveries:        newCounter("segments_total", "Segments written to viewers."),
 		failedDeliveries:  newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
 		gaps:              newCounter("gaps_total", "Responses with a gap marker."),

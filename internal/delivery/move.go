@@ -59,7 +59,7 @@ func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBp
 			return
 		}
 		move := placement.RouteRequest{
-			Stream: moved.audience.stream, Region: moved.region, Kind: placement.ViewerMoving, ViewerID: moved.viewerID,
+			Stream: moved.audience.key, Region: moved.region, Kind: placement.ViewerMoving, ViewerID: moved.viewerID,
 			ExcludedServer: s.options.Self.ID, IsReturning: excessBps <= 0 && !moved.audience.replica.IsDraining(),
 		}
 		if excessBps > 0 {
@@ -101,9 +101,10 @@ func (s *Service) requestMove(move placement.RouteRequest, moved *slot) {
 
 // reserveSlot admits a viewer that is still on server from, and replies once the replica is current and the viewer can connect.
 func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID uint64, reserve *deliverypb.Reserve) {
+	stream, selector := cluster.SplitReplicaKey(reserve.Stream)
 	session := Session{
-		SessionRequest: SessionRequest{Stream: reserve.Stream, Hops: 1}, service: s, receivedAt: time.Now(),
-		claims: token.Claims{ViewerID: viewerID, Stream: reserve.Stream}, kind: placement.ViewerMoving, isReservation: true,
+		SessionRequest: SessionRequest{Stream: stream, Rendition: selector, Hops: 1}, service: s, receivedAt: time.Now(),
+		claims: token.Claims{ViewerID: viewerID, Stream: stream}, kind: placement.ViewerMoving, isReservation: true,
 	}
 	if session.address, _ = netip.AddrFromSlice(reserve.Address); reserve.Urgent {
 		session.kind = placement.ViewerDisplaced
@@ -115,7 +116,7 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 		return
 	}
 	defer session.Close()
-	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.slot.audience.replica.IsDraining() {
+	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.audience.replica.IsDraining() {
 		return
 	}
 	if serving := s.options.Serving; serving != nil {
@@ -127,6 +128,6 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 		reserved.lease.CommitState(admission.LeaseReserved)
 		reserved.formerServer, reserved.departure.redirectedTo = from, ""
 	})
-	reserved := &deliverypb.Reserved{Stream: reserve.Stream}
+	reserved := &deliverypb.Reserved{Stream: stream}
 	s.sendMessage(from, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Reserved{Reserved: reserved}})
 }

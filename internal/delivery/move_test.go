@@ -151,7 +151,7 @@ func TestRaidIsWithdrawnWhileItsTargetHasNoProof(t *testing.T) {
 		synctest.Wait()
 		server.options.Raids = raid.New(server.options.Hub)
 		peertest.StartService(t, func(ctx context.Context) error {
-			return server.options.Raids.Run(ctx, server.HasAudience, func(context.Context, *replica.Replica) {})
+			return server.options.Raids.Run(ctx, server.ListSelectors, func(context.Context, *replica.Replica) {})
 		})
 		publishTarget := func() {
 			location := cluster.StreamLocation{Stream: "other", Epoch: 1, Owner: "a", Backup: "b", BitrateBps: testBitrateBps, Live: true}

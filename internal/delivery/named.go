@@ -15,17 +15,17 @@ import (
 )
 
 // PrefetchPredecessors lets a replica that is starting receive the segments of an HLS join together.
-func (s *Session) PrefetchPredecessors() { s.slot.audience.replica.PrefetchPredecessors() }
+func (s *Session) PrefetchPredecessors() { s.audience.replica.PrefetchPredecessors() }
 
 // FetchSegment returns a segment of the session's stream, from memory or from another server. It
 // returns within timeouts.HoldTime of the request.
 func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Segment, error) {
-	if retained := findSegment(s.slot.audience.replica.GetSnapshot(), number); retained != nil {
+	if retained := findSegment(s.audience.replica.GetSnapshot(), number); retained != nil && retained.IsSelectedBy(s.getSelector()) {
 		return retained, nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getHoldDeadline())
 	defer cancel()
-	fetched, err := s.slot.audience.replica.FetchSegment(ctx, number)
+	fetched, err := s.audience.replica.FetchRendition(ctx, s.getSelector(), number)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica,
 			"server %s lacks segment %d of stream %s, and no other server has sent it in time", s.service.options.Self.ID, number, s.Stream)

@@ -40,7 +40,7 @@ func (s *slot) claimPart(now time.Time, number uint64, index int) bool {
 // timeouts.HoldTime of the request. The error is segment.ErrNotSaved if the segment has no such part.
 func (s *Session) FetchPart(ctx context.Context, number uint64, index int) (*segment.Part, error) {
 	for {
-		snapshot := s.slot.audience.replica.GetSnapshot()
+		snapshot := s.audience.replica.GetSnapshot()
 		if snapshot.Open.GetNumber() == number && index < len(snapshot.Open.Parts) {
 			return snapshot.Open.Parts[index], nil
 		}
@@ -80,6 +80,8 @@ func (s *Session) WritePart(ctx context.Context, writer http.ResponseWriter, req
 
 // PlaylistPosition is what a blocking reload waits for.
 type PlaylistPosition struct {
+	// Rendition is SessionRequest.Rendition.
+	Rendition     string
 	MediaSequence uint64
 	// PartCount is the number of that segment's parts, or 0 for the whole segment.
 	PartCount int

@@ -33,7 +33,7 @@ func TestBlockedReloadEndsWithItsPart(t *testing.T) {
 				f.startSavingParts(t, partCount)
 				var elapsed time.Duration
 				startedAt, claims := time.Now(), token.Claims{ViewerID: session.slot.viewerID, Stream: shapedStream}
-				session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, PlaylistPosition{number + 1, testCase.awaitedCount}, startedAt.Add(time.Minute),
+				session.service.BlockReload(t.Context(), httptest.NewRecorder(), claims, PlaylistPosition{MediaSequence: number + 1, PartCount: testCase.awaitedCount}, startedAt.Add(time.Minute),
 					func(http.ResponseWriter, bool) { elapsed = time.Since(startedAt) })
 				if expected := time.Duration(testCase.expectedCount) * timeouts.PartDuration; elapsed < expected || elapsed > expected+maxPartDelay {
 					t.Errorf("the reload took %v, expected %v", elapsed, expected)

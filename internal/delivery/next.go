@@ -25,6 +25,11 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 		if err != nil {
 			return wait, err
 		}
+		if !hasRendition(p.audience.replica, p.getSelector()) { // A new broadcast has other renditions. The next request moves the slot.
+			p.body = nil
+			return egress.Wait{}, nil
+		}
+		proven.Snapshot, after = p.skipGaps(proven.Snapshot, after)
 		newest, holdDeadline, wakeAt := proven.GetNewest(), timing.GetLater(p.getHeaderDeadline(), p.deferredUntil), proven.expiresAt
 		hasNext := newest != nil && newest.Number > after && (p.after > 0 || !proven.Ended)
 		// The viewer lacks a segment for which it has no credit. Only a later one can carry the marker.
@@ -209,6 +214,9 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
 	successor, _ := p.FetchSegment(ctx, after+1) // After an error, a marker covers the segment.
+	if successor != nil && successor.IsGap {
+		return nil
+	}
 	return successor
 }
 

@@ -28,7 +28,7 @@ func (s *Session) getMaxLiveBytes() (size int) {
 // borrowLinkTime reports whether body, which exceeds getMaxLiveBytes, is an ordinary delivery anyway: it is only
 // long, not over twice the declared size, and the link can send it without making another delivery late.
 func (s *Session) borrowLinkTime(body *segment.Segment) bool {
-	declaredBps := s.slot.audience.replica.GetSnapshot().Location.BitrateBps
+	declaredBps := s.audience.replica.GetSnapshot().Location.BitrateBps
 	if s.borrowedNumber != body.Number && timing.ComputeTransferTime(len(body.Body), declaredBps) <= 2*body.Duration &&
 		s.service.options.Scheduler.BorrowLinkTime(len(body.Body)) {
 		s.borrowedNumber = body.Number

@@ -109,9 +109,10 @@ func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64
 	return true, false
 }
 
+// findSegment returns nil for a gap too.
 func findSegment(snapshot *replica.Snapshot, number uint64) *segment.Segment {
 	for _, retained := range snapshot.Segments {
-		if retained.Number == number {
+		if retained.Number == number && !retained.IsGap {
 			return retained
 		}
 	}
@@ -120,7 +121,7 @@ func findSegment(snapshot *replica.Snapshot, number uint64) *segment.Segment {
 
 // streamParts writes the bytes that the replica has. It returns a wait with Changed unless the response has ended.
 func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait) {
-	for body, source := &p.streamed, p.slot.audience.replica; ; {
+	for body, source := &p.streamed, p.audience.replica; ; {
 		currentAt, snapshot := source.GetCurrentAt(), source.GetSnapshot()
 		whole, open := findSegment(snapshot, body.number), snapshot.Open
 		endAt := p.computeStreamingEnd(currentAt)
@@ -239,7 +240,7 @@ func (p *poll) setStreamedHeaders(header http.Header, info segment.Info, isWhole
 		header["Trailer"] = []string{api.HeaderDigest}
 	}
 	header[api.HeaderServer], header[api.HeaderOffset] = p.service.serverValue, []string{strconv.Itoa(p.parts.offset)}
-	if info.Discontinuity {
+	if info.Discontinuity || info.FollowsGap {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	p.commitResponse(header, info.Number)

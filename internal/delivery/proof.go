@@ -44,9 +44,12 @@ func (s *Session) getMinEndProofTime() time.Time {
 }
 
 func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSnapshot, error) {
-	for source := s.slot.audience.replica; ; {
+	for source := s.audience.replica; ; {
 		// The proof is read first, because it holds for any later snapshot.
 		proven := provenSnapshot{currentAt: source.GetCurrentAt(), Snapshot: source.GetSnapshot()}
+		if source.GetKey() != proven.Location.Stream && !s.IsPlayer && !s.isReservation { // It gets no further proof.
+			return proven, nil
+		}
 		releaseAt := proven.currentAt.Add(s.getReleaseAge(time.Since(proven.currentAt)))
 		if proven.expiresAt = releaseAt; isFirstBody {
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
@@ -101,7 +104,7 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 		if !proven.currentAt.Before(since) || proven.currentAt.IsZero() && s.receivedAt.Sub(since) >= timeouts.MaxFirstProofAge {
 			return nil
 		}
-		if s.requiredNumber, changed = s.slot.audience.replica.QueryNewestNumber(since); changed != nil {
+		if s.requiredNumber, changed = s.audience.replica.QueryNewestNumber(since); changed != nil {
 			return changed
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -16,6 +17,8 @@ import (
 type SessionRequest struct {
 	// Stream is a validated name.
 	Stream string
+	// Rendition is a validated name, or "". If the broadcast lacks it, an admitted viewer gets the default rendition.
+	Rendition string
 	// Token may be empty, invalid or expired: the viewer is then new, unless its slot is in use.
 	Token string
 	// Region is the viewer's region, or "" for the region of this server.
@@ -73,6 +76,10 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 	switch name {
 	case api.QueryToken:
 		q.Token = value
+	case api.QueryRendition:
+		if q.Rendition = value; value != "" && segment.ValidateRenditionName(value) != nil {
+			return api.NewInvalidRequest("%v", segment.ValidateRenditionName(value))
+		}
 	case api.QueryAfter:
 		q.after, err = parseCount(name, value, 64)
 	case api.QueryHops:
@@ -136,6 +143,9 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	}
 	if q.Token != "" {
 		appendParameter(api.QueryToken, q.Token)
+	}
+	if q.Rendition != "" {
+		appendParameter(api.QueryRendition, q.Rendition)
 	}
 	if q.maxStale > 0 {
 		appendParameter(api.QueryMaxStale, "")

@@ -79,7 +79,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
 	// It also knows whether a stream without a replica here is offline.
 	isHeld := reason == causeFull && request.Kind == placement.ViewerDisplaced
-	request.IsRefused = !mayRedirect && (isHeld || reason == causeFull && !service.options.Hub.HasReplica(s.Stream))
+	request.IsRefused = !mayRedirect && (isHeld || reason == causeFull && !service.options.Hub.HasReplica(s.resolveKey()))
 	request.AcceptsEnded = s.IsPlayer && !s.NeedsLiveBroadcast || s.after > 0
 	var target cluster.Member
 	var retryAfter time.Duration
@@ -120,7 +120,7 @@ func (s *Session) confirmOffline(ctx context.Context, request placement.RouteReq
 }
 
 func (s *Session) newRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: s.Stream, Region: s.getRegion(), Kind: s.kind}
+	request := placement.RouteRequest{Stream: s.resolveKey(), Region: s.getRegion(), Kind: s.kind}
 	if request.Kind != placement.ViewerNew {
 		request.ViewerID = s.claims.ViewerID
 	}

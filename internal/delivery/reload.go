@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/httpserver"
@@ -23,6 +24,7 @@ type ReloadHandler func(writer http.ResponseWriter, isOutdated bool)
 type blockedReload struct {
 	scheduler *egress.Scheduler
 	slot      *slot
+	source    *replica.Replica
 	awaited   PlaylistPosition
 	deadline  time.Time
 	respond   ReloadHandler
@@ -34,13 +36,13 @@ type blockedReload struct {
 // ExtendSlot keeps the player's slot, if it has one, for duration from now. It is for the time in which
 // the player has no session because this server holds its request, or because its playlist makes it wait.
 func (s *Service) ExtendSlot(claims token.Claims, duration time.Duration) {
-	if kept := s.slots.getSlot(claims.ViewerID); kept != nil && kept.audience.stream == claims.Stream {
+	if kept := s.slots.getSlot(claims.ViewerID); kept != nil && kept.stream == claims.Stream {
 		kept.applyUpdate(func(kept *slot) { kept.lease.ExtendExpiry(time.Now().Add(duration)) })
 	}
 }
 
 // GetProofTime returns an instant at which no segment above those of any later snapshot had been saved.
-func (s *Session) GetProofTime() time.Time { return s.slot.audience.replica.GetCurrentAt() }
+func (s *Session) GetProofTime() time.Time { return s.audience.replica.GetCurrentAt() }
 
 // GetAdmissionTime returns since when the viewer has had its present slot on this server.
 func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
@@ -50,19 +52,23 @@ func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
 // of the viewer's next whole segment, so a stream's playlists leave at the link's pace.
 func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, awaited PlaylistPosition, deadline time.Time, respond ReloadHandler) {
 	blocked := s.slots.getSlot(claims.ViewerID)
-	if blocked == nil || blocked.audience.stream != claims.Stream {
+	var source *replica.Replica
+	if blocked != nil && blocked.stream == claims.Stream {
+		blocked.applyUpdate(func(blocked *slot) { source = blocked.audience.replica })
+	}
+	if source == nil || !hasRendition(source, awaited.Rendition) { // The response's session moves the slot.
 		respond(writer, false)
 		return
 	}
 	s.ExtendSlot(claims, timeouts.SlotLease)
 	deadline = timing.GetEarlier(deadline, time.Now().Add(timeouts.HoldTime))
-	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, awaited: awaited, deadline: deadline, respond: respond}
+	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, source: source, awaited: awaited, deadline: deadline, respond: respond}
 	reload.ContinueRequest(ctx, writer)
 }
 
 // ContinueRequest implements httpserver.Continuation.
 func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.ResponseWriter) {
-	grantedBytes, source := r.scheduler.FinishWait(&r.waiter), r.slot.audience.replica
+	grantedBytes, source := r.scheduler.FinishWait(&r.waiter), r.source
 	snapshot := source.GetSnapshot()
 	wait := egress.Wait{Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge))}
 	if r.awaited.PartCount > 0 {
@@ -70,12 +76,12 @@ func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.Respons
 	}
 	newest := snapshot.GetNewest()
 	isOutdated := ctx.Err() != nil
-	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 ||
+	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 || !hasRendition(source, r.awaited.Rendition) ||
 		r.awaited.IsListed(snapshot) || r.awaited.MediaSequence > newest.GetMediaSequence()+MaxReloadLead
 	r.slot.applyUpdate(func(blocked *slot) {
 		isOutdated = isOutdated || blocked.isRemoved
 		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)
-		if !isDone && blocked.awaitedNumber <= newest.Number && r.awaited == (PlaylistPosition{MediaSequence: newest.GetMediaSequence() + 1}) {
+		if !isDone && blocked.awaitedNumber <= newest.Number && r.awaited.PartCount == 0 && r.awaited.MediaSequence == newest.GetMediaSequence()+1 {
 			blocked.awaitedNumber, r.needsGrant = newest.Number+1, true
 		}
 		wait.NeedsGrant, wait.GrantFrom, wait.MaxGrantBytes = r.needsGrant, blocked.allowance.GetReadyTime(), blocked.getMaxLiveBytes()

@@ -167,7 +167,7 @@ func (s *Service) SetRestartReserveBps(reserveBps int64) {
 	s.slots.updateBudget(func(budget *admission.Budget) { budget.SetRestartReserveBps(reserveBps) })
 }
 
-// ListStreamLoads returns the audience of each stream that has one.
+// ListStreamLoads returns the audience of each replica key that has one.
 func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 	s.slots.mu.Lock()
 	defer s.slots.mu.Unlock()
@@ -185,11 +185,17 @@ func (s *Service) countAudience() (viewerCount int) {
 	return viewerCount
 }
 
-// HasAudience reports whether stream has a viewer on this server.
-func (s *Service) HasAudience(stream string) bool {
+// ListSelectors returns the selector of each rendition of stream that has a viewer on this server.
+func (s *Service) ListSelectors(stream string) (selectors []string) {
 	s.slots.mu.Lock()
 	defer s.slots.mu.Unlock()
-	return s.slots.audiences[stream] != nil
+	for key, watching := range s.slots.audiences {
+		if watching.stream == stream {
+			_, selector := cluster.SplitReplicaKey(key)
+			selectors = append(selectors, selector)
+		}
+	}
+	return selectors
 }
 
 // DrainViewers stops admission for the rest of the process's life, and returns once every viewer has

@@ -43,6 +43,12 @@ type Session struct {
 	requiredNumber uint64
 
 	slot *slot
+	// audience is that of the slot when it was attached. Another request may change the slot's rendition meanwhile.
+	audience *audience
+	// servedRendition replaces Rendition if the server has no capacity for the rise to that.
+	servedRendition string
+	// hasLoweredRendition is true if the request has moved the slot to a lower bitrate.
+	hasLoweredRendition bool
 	// moveTarget and otherRequestCount are the state of the slot's lease at the start of the request.
 	moveTarget        cluster.NodeID
 	otherRequestCount int
@@ -84,16 +90,22 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 	} else if redirect := s.followForward(); redirect != nil {
 		return redirect
 	}
-	if s.attachSlot(existing) {
-		return nil
+	if !s.attachSlot(existing) {
+		s.address = s.service.options.GetClientAddress(httpRequest)
+		if err := s.admitViewer(httpRequest.Context()); err != nil {
+			return err
+		}
 	}
-	s.address = s.service.options.GetClientAddress(httpRequest)
-	return s.admitViewer(httpRequest.Context())
+	err := s.followRendition(httpRequest.Context())
+	if err != nil {
+		s.Close()
+	}
+	return err
 }
 
 // attachSlot begins the request on candidate, which may be nil, if that is a valid slot for the stream.
 func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
-	if candidate == nil || candidate.audience.stream != s.Stream {
+	if candidate == nil || candidate.stream != s.Stream {
 		return false
 	}
 	candidate.mu.Lock()
@@ -106,7 +118,7 @@ func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
 
 // beginRequest requires exclusive access to attached.
 func (s *Session) beginRequest(attached *slot) {
-	s.slot, s.otherRequestCount, attached.region = attached, attached.lease.GetRequestCount(), s.getRegion()
+	s.slot, s.audience, s.otherRequestCount, attached.region = attached, attached.audience, attached.lease.GetRequestCount(), s.getRegion()
 	if s.isReservation {
 		attached.lease.BeginReservation()
 	} else {
@@ -157,7 +169,7 @@ func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts
 // GetRaidNotice returns the announced raid that applies to the viewer, if any.
 func (s *Session) GetRaidNotice() raid.Notice {
 	notice := s.service.options.Raids.GetNotice(s.Stream, s.slot.viewerID, s.slot.enteredAt)
-	if notice.To != "" && s.slot.audience.replica.IsEndedByTakedown() { // The raid's cancellation may arrive later.
+	if notice.To != "" && s.audience.replica.IsEndedByTakedown() { // The raid's cancellation may arrive later.
 		return raid.Notice{}
 	}
 	return notice

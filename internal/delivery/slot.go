@@ -16,7 +16,6 @@ import (
 type slot struct {
 	// Immutable after construction.
 	viewerID  uint64
-	audience  *audience
 	address   netip.Addr
 	createdAt time.Time
 	// enteredAt is when the viewer joined the stream or switched to it, or zero if it has resumed here.
@@ -31,10 +30,16 @@ type slot struct {
 	// isResuming is true from the admission of a displaced viewer until the first commit of its slot.
 	isResuming bool
 
+	// stream is immutable. A change of audience, to another rendition of stream, requires both slotTable.mu and mu.
+	stream   string
+	audience *audience
+
 	mu         sync.Mutex // Guards the fields below. Lock order: slotTable.mu, mu, and the mu of a pending switch.
 	bitrateBps int64
 	// grantedBps is the latest declared bitrate for which the budget has had capacity.
 	grantedBps int64
+	// kept is the reservation for a higher rendition that the viewer has left.
+	kept keptReservation
 	// isShed is true once the link cannot carry the viewer after a rise above grantedBps.
 	isShed    bool
 	isRemoved bool

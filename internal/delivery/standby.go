@@ -22,7 +22,7 @@ type standbyPlan struct {
 func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
 	self, location := &s.options.Self, watching.replica.GetSnapshot().Location
 	current := standbyPlan{s.options.Roster.GetRoster(), placement.StandbyAudience{
-		Location:   cluster.StreamLocation{Stream: watching.stream, Owner: location.Owner, Backup: location.Backup},
+		Location:   cluster.StreamLocation{Stream: watching.key, Owner: location.Owner, Backup: location.Backup},
 		GroupCount: placement.CountStandbyGroups(int(watching.sampledViewerCount.Load()), location.BitrateBps, self.CapacityBps),
 		Server:     self.ID, Shares: s.options.Router.GetStandbyShares(),
 	}}
@@ -34,7 +34,7 @@ func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
 	return plan
 }
 
-// DescribeAudience returns the viewers of stream on server, as far as this server knows them.
+// DescribeAudience returns the viewers of the replica key stream on server, as far as this server knows them.
 func (s *Service) DescribeAudience(stream string, server cluster.NodeID) placement.StandbyAudience {
 	s.slots.mu.Lock()
 	watching := s.slots.audiences[stream]
@@ -70,7 +70,7 @@ func isAvailable(member cluster.Member) bool { return member.Live && member.Acce
 // setStandbyHeader names the viewer's standby servers in its first response, and when they may have changed.
 // Ahead of a planned move the first one is this server, to which the viewer returns if the target fails.
 func (p *poll) setStandbyHeader(header http.Header) {
-	self, plan := &p.service.options.Self, p.service.getStandbyPlan(p.slot.audience)
+	self, plan := &p.service.options.Self, p.service.getStandbyPlan(p.audience)
 	p.slot.mu.Lock()
 	wasOwnStandby, isOwnStandby := p.slot.departure.isOwnStandby, p.slot.lease.GetMoveTarget(time.Now()) != ""
 	p.slot.departure.isOwnStandby = isOwnStandby

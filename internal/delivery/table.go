@@ -21,7 +21,7 @@ type slotTable struct {
 	mu            sync.Mutex // Guards the fields below, and changes to slots.
 	budget        *admission.Budget
 	addresses     admission.AddressTable
-	audiences     map[string]*audience
+	audiences     map[string]*audience    // By replica key.
 	forwards      map[uint64]forward      // By viewer ID.
 	releasedSlots map[uint64]releasedSlot // By viewer ID.
 	absences      map[uint64]absence      // By viewer ID.
@@ -64,19 +64,13 @@ func (t *slotTable) checkCapacity(kind placement.ViewerKind) (hasCapacity bool) 
 func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	joined := t.audiences[session.Stream]
-	if joined == nil {
-		joined = &audience{stream: session.Stream, replica: source, slots: make(map[*slot]struct{})}
-		t.audiences[session.Stream] = joined
-		defer t.removeIfEmpty(joined)
-	} else {
-		source.ReleaseReference()
-	}
+	joined := t.ensureAudience(session.Stream, source)
+	defer t.removeIfEmpty(joined)
 	current := t.getSlot(session.claims.ViewerID)
 	if session.attachSlot(current) { // A concurrent request has inserted it.
 		return nil
 	}
-	inserted := &slot{viewerID: session.claims.ViewerID, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
+	inserted := &slot{viewerID: session.claims.ViewerID, stream: session.Stream, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
 	inserted.grantedBps = min(joined.getDeclaredBitrate(), inserted.bitrateBps)
 	// After a 204, the token of a switch names the new stream.
 	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
@@ -128,6 +122,17 @@ func (t *slotTable) commitSlot(committed *slot) (otherServers [2]cluster.NodeID,
 }
 
 // The remaining methods of this file require t.mu.
+
+// ensureAudience takes over the reference to source. The caller ends with removeIfEmpty.
+func (t *slotTable) ensureAudience(stream string, source *replica.Replica) *audience {
+	key := source.GetKey()
+	if t.audiences[key] == nil {
+		t.audiences[key] = &audience{key: key, stream: stream, replica: source, slots: make(map[*slot]struct{})}
+	} else {
+		source.ReleaseReference()
+	}
+	return t.audiences[key]
+}
 
 // admitSlot reserves capacity for the slot of a viewer that has none, or returns a cause.
 func (t *slotTable) admitSlot(admitted *slot, session *Session) error {
@@ -184,8 +189,8 @@ func (t *slotTable) unlinkSlot(removed *slot) {
 }
 
 func (t *slotTable) removeIfEmpty(candidate *audience) {
-	if len(candidate.slots) == 0 && candidate.pendingSwitchCount == 0 && t.audiences[candidate.stream] == candidate {
-		delete(t.audiences, candidate.stream)
+	if len(candidate.slots) == 0 && candidate.pendingSwitchCount == 0 && t.audiences[candidate.key] == candidate {
+		delete(t.audiences, candidate.key)
 		candidate.replica.ReleaseReference()
 	}
 }

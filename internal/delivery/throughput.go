@@ -26,8 +26,8 @@ func (p *poll) loadProgress() error {
 	p.slot.mu.Unlock()
 	p.claims.TransferTime, p.claims.TransferBytes = p.estimate.Time, p.estimate.Size
 	p.isFirst = p.after == 0 || p.Token == "" || p.isRefused || p.skipsBacklog
-	newest := p.slot.audience.replica.GetSnapshot().GetNewest()
-	hasLostBody := newest != nil && p.after < p.history.GetHighestNumber() && !(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.streamedUntil) && !p.isRefused && !p.isSwitch()
+	newest := p.audience.replica.GetSnapshot().GetNewest()
+	hasLostBody := newest != nil && p.after < p.history.GetHighestNumber() && !(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.streamedUntil) && !p.isRefused && !p.isSwitch() && !p.hasLoweredRendition
 	// A part of a body can arrive in one burst, so its measurement does not outweigh the previous one.
 	if hasLostBody && (!previous.HasHeadroom(describeSegment(newest)) || !p.estimate.HasHeadroom(describeSegment(newest))) {
 		return p.refuseSlowLink(newest)

@@ -23,7 +23,6 @@ import (
 	"bitlark.example/bitlark/internal/playback/hls"
 	"bitlark.example/bitlark/internal/playback/web"
 	"bitlark.example/bitlark/internal/replica"
-	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
@@ -106,9 +105,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	s.leases = access.NewLeases(policyStore{s})
 	hub := replica.New(replica.Options{
-		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: s, Leases: s.leases,
-		IsSegmentStored: func(stream string, number uint64) bool { return s.ingest.IsSegmentStored(stream, number) },
-		ChargeEgress:    scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
+		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: keyedWindow{s}, Leases: s.leases,
+		IsSegmentStored: keyedWindow{s}.isSegmentStored, InspectFormat: inspectFormat,
+		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
@@ -167,7 +166,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	s.delivery.RegisterRoutes(mux)
 	s.playback = hls.New(hls.Options{
-		Self: s.self, Delivery: s.delivery, Window: s.ingest, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
+		Self: s.self, Delivery: s.delivery, Window: keyedWindow{s}, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
@@ -179,7 +178,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
 		},
-		func(ctx context.Context) error { return raids.Run(ctx, s.delivery.HasAudience, s.playback.PrepareJoin) },
+		func(ctx context.Context) error {
+			return raids.Run(ctx, s.delivery.ListSelectors, s.playback.PrepareJoin)
+		},
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
 	)
 	s.followTakedowns(settings.DataDir)
@@ -193,11 +194,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.configureTCP(settings)
 	s.addFlagGauge("cpu_saturated", "1 while the server lacks CPU time, which stops the admission of new viewers.", s.cpuMonitor.IsSaturated)
 	return mux, nil
-}
-
-// ReadSegment implements replica.Window. The hub is built before the ingest service, which needs it.
-func (s *server) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
-	return s.ingest.ReadSegment(ctx, stream, number)
 }
 
 // CountReplicas implements admin.Server.

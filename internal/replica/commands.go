@@ -18,23 +18,23 @@ const reportedCurrentAge = 1500 * time.Millisecond
 // PublishSegment exposes a segment that is durable on the owner and the backup. It makes this
 // server an origin of the stream, unless a newer epoch than that of location is known.
 func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Segment) {
-	r, now := h.lockReplica(location.Stream), time.Now()
+	h.measureRendition(location, saved)
+	r, now := h.lockOrigin(location, saved.RenditionRef)
 	defer r.mu.Unlock()
-	r.becomeOrigin(location, now)
 	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
 	if provenAt := r.getProofTime(); r.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
 		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body, Parts: saved.Parts}
 	}
-	r.addSegment(saved, now)
-	h.warmer.sample.Store(saved)
+	if r.addSegment(saved, now); saved.RenditionIndex == 0 {
+		h.warmer.sample.Store(saved)
+	}
 }
 
 // PublishProof exposes a freshness proof of the owner and backup pair, with the same effect on
 // the role as PublishSegment. If the named segment was not published, it is read from the Window.
 func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof) {
-	r, now := h.lockReplica(location.Stream), time.Now()
+	r, now := h.lockOrigin(location, proof.RenditionRef)
 	defer r.mu.Unlock()
-	r.becomeOrigin(location, now)
 	proof.ValidAt = h.clock.convertToHubTime(proof.ValidAt)
 	r.addProof(proof, now)
 	r.recordAnswer(h.clock.convertToLocalTime(proof.ValidAt), proof.NewestNumber)
@@ -43,7 +43,7 @@ func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof)
 // WithdrawOrigin states that this server is no longer the owner or the backup of stream. A
 // replica that is still in use continues from another source.
 func (h *Hub) WithdrawOrigin(stream string) {
-	h.updateReplica(stream, func(r *Replica) { r.leaveOrigin(time.Now()) })
+	h.updateStreamReplicas(stream, func(r *Replica) { r.leaveOrigin(time.Now()) })
 }
 
 // HoldReplica starts a replica if there is none, and keeps it for at least duration. A replica
@@ -103,7 +103,7 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 	var reports []placement.ReplicaReport
 	now := time.Now()
 	h.visitReplicas(func(r *Replica) {
-		if !r.isStarted() || !r.isOrigin && !r.isInUse(now) {
+		if !r.isStarted() || !r.isOrigin && !r.isInUse(now) || r.isSuperseded() {
 			return
 		}
 		depth := len(r.upstream.ancestors)
@@ -111,7 +111,7 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 			depth = maxDepth
 		}
 		reports = append(reports, placement.ReplicaReport{
-			Stream:          r.stream,
+			Stream:          r.key,
 			Source:          r.upstream.source,
 			Depth:           depth,
 			SubscriberCount: len(r.subscribers),

@@ -16,6 +16,7 @@ type status struct {
 	hasRoute  bool
 	location  cluster.StreamLocation
 	ancestors []cluster.NodeID
+	measured  segment.Renditions
 
 	isSenderSaturated bool
 	// isProofEarly is true if the proof was dated after its arrival, so this machine's clock has stopped.
@@ -35,6 +36,7 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 	}
 	if withRoute {
 		encoded.Route = encodeLocation(r.location)
+		encoded.Route.MeasuredRenditions = r.measured.String()
 		for _, ancestor := range r.upstream.ancestors {
 			encoded.Route.Ancestors = append(encoded.Route.Ancestors, string(ancestor))
 		}
@@ -61,6 +63,7 @@ func encodeLocation(location cluster.StreamLocation) *replicapb.Route {
 		Backup:     string(location.Backup),
 		BitrateBps: location.BitrateBps,
 		Live:       location.Live,
+		Renditions: location.Renditions.String(),
 	}
 }
 
@@ -72,6 +75,7 @@ func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocatio
 		Backup:     cluster.NodeID(route.Backup),
 		BitrateBps: route.BitrateBps,
 		Live:       route.Live,
+		Renditions: decodeRenditions(route.Renditions),
 	}
 }
 
@@ -92,7 +96,7 @@ func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicap
 	}
 	if route := encoded.GetRoute(); route != nil {
 		decoded.hasRoute = true
-		decoded.location = decodeLocation(stream, route)
+		decoded.location, decoded.measured = decodeLocation(stream, route), decodeRenditions(route.MeasuredRenditions)
 		for _, ancestor := range route.Ancestors {
 			decoded.ancestors = append(decoded.ancestors, cluster.NodeID(ancestor))
 		}
@@ -117,6 +121,10 @@ func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *re
 		Digest:              sent.Digest[:],
 		Checksum:            uint32(sent.Checksum),
 		Timeline:            segmentpb.EncodeTimeline(sent.Timeline),
+		Renditions:          sent.Renditions.String(),
+		RenditionIndex:      uint32(sent.RenditionIndex),
+		IsGap:               sent.IsGap,
+		FollowsGap:          sent.FollowsGap,
 		ReceiverClockId:     anchor.clockID,
 		SavedAt:             anchor.convertTime(sent.SavedAt),
 	}
@@ -130,7 +138,7 @@ func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Tim
 	for _, part := range header.Parts {
 		decoded.Parts = append(decoded.Parts, decodePart(part))
 	}
-	return decoded, segment.IsIntact(body, decoded.Digest, decoded.Checksum)
+	return decoded, decoded.IsGap && len(body) == 0 || segment.IsIntact(body, decoded.Digest, decoded.Checksum)
 }
 
 // decodeInfo omits the fields that follow from the payload.
@@ -143,9 +151,18 @@ func decodeInfo(header *replicapb.Segment) segment.Info {
 		Duration:           time.Duration(header.DurationNanoseconds),
 		ContentType:        string(header.ContentType),
 		Timeline:           segmentpb.DecodeTimeline(header.Timeline),
+		RenditionRef:       segment.RenditionRef{Renditions: decodeRenditions(header.Renditions), RenditionIndex: int(header.RenditionIndex % segment.MaxRenditionCount)},
+		IsGap:              header.IsGap,
+		FollowsGap:         header.FollowsGap,
 	}
 }
 
 func (h *Hub) decodeSaveTime(header *replicapb.Segment, now time.Time) time.Time {
 	return h.clock.convertToLocalTime(h.clock.decodeReading(header.SavedAt, now))
+}
+
+// decodeRenditions takes a list that a server has encoded, and therefore validated.
+func decodeRenditions(encoded string) segment.Renditions {
+	decoded, _ := segment.ParseRenditions(encoded)
+	return decoded
 }

@@ -62,7 +62,7 @@ func (r *Replica) findOrFetchSegment(number uint64) (*segment.Segment, *fetch, e
 		return nil, pending, nil
 	}
 	if len(r.fetches) >= maxFetchCount {
-		return nil, nil, fmt.Errorf("fetch segment %d of stream %q: %d fetches are in progress", number, r.stream, maxFetchCount)
+		return nil, nil, fmt.Errorf("fetch segment %d of stream %q: %d fetches are in progress", number, r.key, maxFetchCount)
 	}
 	pending := &fetch{askedSource: r.upstream.source, sourceFailed: make(chan struct{}), done: make(chan struct{})}
 	r.fetches[number] = pending
@@ -77,7 +77,7 @@ func (r *Replica) findOrFetchSegment(number uint64) (*segment.Segment, *fetch, e
 
 func (r *Replica) sendFetch(number uint64) {
 	r.hub.getLink(r.upstream.source).sendControl(&replicapb.Control{
-		Stream: r.stream, Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
+		Stream: r.key, Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
 }
 
 // repeatFetches asks a new source for the segments that the previous one has not sent.
@@ -100,14 +100,14 @@ func (r *Replica) runFetch(ctx context.Context, number uint64, pending *fetch) {
 	case <-time.After(sourceFetchTimeout):
 	}
 	r.hub.metrics.windowReads.Inc()
-	result, err := r.hub.options.Window.ReadSegment(ctx, r.stream, number)
+	result, err := r.hub.options.Window.ReadSegment(ctx, r.key, number)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.fetches[number] != pending {
 		return
 	}
 	if err != nil {
-		r.completeFetch(number, nil, fmt.Errorf("fetch segment %d of stream %q: %w", number, r.stream, err))
+		r.completeFetch(number, nil, fmt.Errorf("fetch segment %d of stream %q: %w", number, r.key, err))
 	} else {
 		r.addSegment(result, time.Now())
 	}
@@ -122,7 +122,7 @@ func (r *Replica) completeFetch(number uint64, result *segment.Segment, err erro
 	pending.result, pending.err = result, err
 	close(pending.done)
 	for _, requester := range pending.requesters {
-		r.hub.answerFetch(requester, r.stream, number, result)
+		r.hub.answerFetch(requester, r.key, number, result)
 	}
 }
 
@@ -137,7 +137,7 @@ func (r *Replica) handleFetch(from cluster.NodeID, number uint64) {
 		}
 	}
 	if pending == nil {
-		r.hub.answerFetch(from, r.stream, number, retained)
+		r.hub.answerFetch(from, r.key, number, retained)
 	} else if !slices.Contains(pending.requesters, from) {
 		pending.requesters = append(pending.requesters, from)
 	}
@@ -176,7 +176,7 @@ func (r *Replica) fetchUnpublishedSegment(now time.Time) {
 		startFetch(r)
 	case r.location.Live:
 		r.hub.startTask(fetchTimeout, func(context.Context) {
-			if isStored(r.stream, number) {
+			if isStored(r.key, number) {
 				r.applyUpdate(func(r *Replica) {
 					if r.isOrigin && len(r.pendingProofs) > 0 {
 						startFetch(r)

@@ -38,11 +38,12 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
 	stream := control.Stream
 	encoded := cmp.Or(control.GetStatus(), control.GetProbeReply())
+	streamName, _ := cluster.SplitReplicaKey(stream)
 	if takedown := encoded.GetTakedown(); takedown != nil {
-		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
+		h.ApplyTakedown(streamName, takedown.Epoch, takedown.LastNumber)
 	}
 	if lease := encoded.GetLease(); lease != nil && batch.ReceiverClockId == h.clock.id {
-		h.addLease(stream, lease, now)
+		h.addLease(streamName, lease, now)
 	}
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:

@@ -1,6 +1,8 @@
 // Package replica copies live streams between servers and proves that each copy is fresh.
 // docs/design/replication.md describes the protocol.
 //
+// Each rendition has its own replica. Except for takedowns, leases and WithdrawOrigin, a stream is named by a replica key (cluster.FormatReplicaKey).
+//
 // Lock order: Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
 package replica
 
@@ -40,7 +42,7 @@ type Locator interface {
 	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
 }
 
-// Window reads saved segments from the owner or the backup.
+// Window reads saved segments from the owner or the backup, by replica key.
 type Window interface {
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
 }
@@ -64,6 +66,8 @@ type Options struct {
 	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
 	// IsSaturated reports whether this server lacks CPU time. Nil means never.
 	IsSaturated func() bool
+	// InspectFormat, unless nil, returns the Codecs, Width and Height of a segment's body, as far as it knows them.
+	InspectFormat func(body []byte) segment.Rendition
 	// Suspensions is from suspension.NewConfirmingDetector. Nil selects the clocks of the machine.
 	Suspensions *suspension.Detector
 	Logger      *slog.Logger
@@ -78,11 +82,12 @@ type Hub struct {
 	controlMessenger *peer.Messenger
 	segmentMessenger *peer.Messenger
 
-	replicas  sync.Map // Stream name to *Replica.
-	links     sync.Map // cluster.NodeID to *link.
-	takedowns sync.Map // Stream name to *replicapb.Takedown.
-	copyBps   atomic.Int64
-	warmer    gatewayWarmer
+	replicas      sync.Map // Replica key to *Replica.
+	namedReplicas sync.Map // Those of replicas whose key names a rendition.
+	links         sync.Map // cluster.NodeID to *link.
+	takedowns     sync.Map // Stream name to *replicapb.Takedown.
+	copyBps       atomic.Int64
+	warmer        gatewayWarmer
 
 	probeLimiter *rate.Limiter
 
@@ -188,6 +193,9 @@ func (h *Hub) lockReplica(stream string) *Replica {
 		r := value.(*Replica)
 		r.mu.Lock()
 		if !r.removed {
+			if !found && r.selector != "" {
+				h.namedReplicas.Store(stream, r)
+			}
 			return r
 		}
 		r.mu.Unlock()

@@ -48,7 +48,7 @@ func (r *Replica) startLocate(now time.Time) *locateCall {
 	r.hub.metrics.locates.Inc()
 	r.hub.startTask(locateTimeout, func(ctx context.Context) {
 		defer close(call.done)
-		location, sources, err := r.hub.options.Locator.LocateStream(ctx, r.stream)
+		location, sources, err := r.hub.options.Locator.LocateStream(ctx, r.key)
 		call.err = err
 		r.applyUpdate(func(r *Replica) {
 			r.locateCall = nil
@@ -109,6 +109,7 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 	if location.Epoch < r.location.Epoch {
 		return false
 	}
+	location = location.SelectRendition(r.selector)
 	if !r.isStarted() {
 		// AcquireReplica returns on this signal, so the snapshot must have the location first.
 		defer close(r.started)

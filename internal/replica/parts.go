@@ -60,9 +60,9 @@ type partPosition struct {
 // PublishPart exposes a part that is durable on the owner and the backup, with the same effect on the role as
 // PublishSegment. The segment's PublishSegment must follow its last part.
 func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) {
-	r, now := h.lockReplica(location.Stream), time.Now()
+	r, _ := h.lockOrigin(location, saved.Segment.RenditionRef)
 	defer r.mu.Unlock()
-	if r.becomeOrigin(location, now); !saved.IsLast {
+	if !saved.IsLast {
 		r.addPart(saved)
 	}
 }
@@ -102,7 +102,7 @@ func (r *Replica) sendNewParts(target *subscriber) {
 	}
 	for ; target.parts.count < len(r.open.Parts); target.parts.count++ {
 		part := r.open.Parts[target.parts.count]
-		header := encodeSegment(r.stream, r.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt}), target.link.getAnchor())
+		header := encodeSegment(r.key, r.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt}), target.link.getAnchor())
 		header.Part = encodePart(part.PartInfo)
 		target.link.sendPayload(header, part.Body)
 	}

@@ -27,7 +27,7 @@ func (r *Replica) requestPredecessors() {
 
 func (r *Replica) sendPrefetch() {
 	if u := &r.upstream; u.needsPredecessors && u.source != "" && len(r.segments) == 0 {
-		r.hub.getLink(u.source).sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Prefetch{}}, true)
+		r.hub.getLink(u.source).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Prefetch{}}, true)
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Replica) checkAlternatives(now time.Time) {
 // sendProbes does not count a probe that shares the message of another control.
 func (r *Replica) sendProbes() (messageCount int) {
 	for _, probed := range r.listCandidates() {
-		control := &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}
+		control := &replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}
 		if probed.server != r.upstream.source && r.hub.getLink(probed.server).sendControl(control, len(r.segments) == 0) {
 			messageCount++
 		}

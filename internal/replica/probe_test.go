@@ -40,7 +40,7 @@ func TestServerWithManySilentPeersLimitsItsMessageRate(t *testing.T) {
 		}
 		hub.visitReplicas(func(r *Replica) {
 			if age := time.Since(r.upstream.probedAt); age > maxServedProofAge {
-				t.Errorf("the last probe for %s is %v old, expected at most %v", r.stream, age, maxServedProofAge)
+				t.Errorf("the last probe for %s is %v old, expected at most %v", r.key, age, maxServedProofAge)
 			}
 		})
 	})

@@ -25,7 +25,11 @@ var errHubStopped = errors.New("replica hub has stopped")
 
 // Snapshot is an immutable state of a replica.
 type Snapshot struct {
+	// Location has the replica key and the bitrate of one rendition.
 	Location cluster.StreamLocation
+	// MeasuredRenditions has the peak bitrate and the format that the origins have found in each rendition, or else
+	// the declared ones. Only the replica of the default rendition has it. It may be that of the previous broadcast.
+	MeasuredRenditions segment.Renditions
 	// Segments are the recent segments in ascending order. It is empty before the first arrives,
 	// and can omit a segment between two others; FetchSegment returns that one.
 	Segments []*segment.Segment
@@ -61,9 +65,10 @@ func (s *Snapshot) IsEndUnconfirmed(requestedAt time.Time) bool {
 // Replica is the copy of one stream on this server. It exists while it is an origin or has
 // references, subscribers or a hold. Its unexported methods require mu, unless stated.
 type Replica struct {
-	hub     *Hub
-	stream  string
-	started chan struct{} // Closed when the location is first known.
+	hub *Hub
+	// key consists of stream and selector.
+	key, stream, selector string
+	started               chan struct{} // Closed when the location is first known.
 
 	// Written with mu held, and read without it.
 	snapshot  atomic.Pointer[Snapshot]
@@ -73,6 +78,7 @@ type Replica struct {
 	mu                    sync.Mutex // Guards the fields below.
 	changed, partsChanged chan struct{}
 	location              cluster.StreamLocation
+	measured              segment.Renditions
 	removed               bool
 
 	startedAt      time.Time
@@ -101,10 +107,10 @@ type Replica struct {
 	fetches      map[uint64]*fetch
 }
 
-func newReplica(hub *Hub, stream string) *Replica {
+func newReplica(hub *Hub, key string) *Replica {
 	r := &Replica{
 		hub:          hub,
-		stream:       stream,
+		key:          key,
 		startedAt:    time.Now(),
 		started:      make(chan struct{}),
 		changed:      make(chan struct{}),
@@ -112,6 +118,7 @@ func newReplica(hub *Hub, stream string) *Replica {
 		subscribers:  make(map[cluster.NodeID]*subscriber),
 		fetches:      make(map[uint64]*fetch),
 	}
+	r.stream, r.selector = cluster.SplitReplicaKey(key)
 	r.currentAt.Store(&time.Time{})
 	r.publishSnapshot(false)
 	return r
@@ -123,7 +130,7 @@ func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, erro
 	r := h.lockReplica(stream)
 	r.referenceCount++
 	// A new broadcast may have begun since an end, possibly on other servers.
-	if r.isStarted() && !r.GetSnapshot().Ended {
+	if r.isStarted() && !r.GetSnapshot().Ended && !r.isSuperseded() {
 		r.mu.Unlock()
 		return r, nil
 	}
@@ -155,7 +162,7 @@ func (r *Replica) ReleaseReference() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.referenceCount == 0 {
-		panic(fmt.Sprintf("replica of stream %q was released without a reference", r.stream))
+		panic(fmt.Sprintf("replica of stream %q was released without a reference", r.key))
 	}
 	r.referenceCount--
 	if r.referenceCount == 0 && r.isStarted() && !r.IsDraining() {
@@ -219,7 +226,8 @@ func (r *Replica) handleTick(now time.Time) {
 func (r *Replica) removeFromHub(now time.Time) {
 	r.setSource(candidate{}, now)
 	r.removed = true
-	r.hub.replicas.Delete(r.stream)
+	r.hub.namedReplicas.Delete(r.key)
+	r.hub.replicas.Delete(r.key)
 	r.hub.metrics.replicas.Dec()
 	r.segments, r.open = nil, nil
 	r.publishSnapshot(false)
@@ -228,7 +236,7 @@ func (r *Replica) removeFromHub(now time.Time) {
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, Segments: make([]*segment.Segment, len(r.segments)), Open: r.open, Ended: r.hasEnded()}
+	next := &Snapshot{Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.segments)), Open: r.open, Ended: r.hasEnded()}
 	for index, retained := range r.segments {
 		if next.Segments[index] = retained.Segment; !r.wasNewestAtResume(index) {
 			next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)

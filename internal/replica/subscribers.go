@@ -64,7 +64,7 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts
 	r.sendNewParts(added)
 	// A duplicate passes slow start while the subscriber waits for the next segment.
 	if len(r.segments) > 0 && !added.link.isWarm.Load() {
-		added.link.sendSegment(r.stream, r.segments[len(r.segments)-1].Segment)
+		added.link.sendSegment(r.key, r.segments[len(r.segments)-1].Segment)
 	}
 }
 
@@ -75,7 +75,7 @@ func (r *Replica) removeSubscriber(id cluster.NodeID) {
 
 func (r *Replica) rejectSubscriber(id cluster.NodeID) {
 	r.removeSubscriber(id)
-	r.hub.getLink(id).sendControl(&replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Reject{}}, true)
+	r.hub.getLink(id).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Reject{}}, true)
 }
 
 func (r *Replica) rejectWaitingSubscribers(now time.Time) {
@@ -112,9 +112,9 @@ func (r *Replica) sendNewSegment(target *subscriber, sent *segment.Segment) {
 	if sent.Number > target.newestNumber {
 		target.newestNumber = sent.Number
 		if target.parts.number == sent.Number {
-			target.link.sendRemainder(r.stream, sent, target.parts.count)
+			target.link.sendRemainder(r.key, sent, target.parts.count)
 		} else {
-			target.link.sendSegment(r.stream, sent)
+			target.link.sendSegment(r.key, sent)
 		}
 		r.sendPredecessors(target)
 	}
@@ -129,7 +129,7 @@ func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
 }
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
-	control := &replicapb.Control{Stream: r.stream, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
+	control := &replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
 	target.link.sendControl(control, urgent)
 }
 

@@ -23,7 +23,7 @@ func (h *Hub) ApplyTakedown(stream string, epoch, lastNumber uint64) {
 			break
 		}
 	}
-	h.updateReplica(stream, func(r *Replica) {
+	h.updateStreamReplicas(stream, func(r *Replica) {
 		r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool { return retained.Number <= lastNumber })
 		r.discardParts(lastNumber)
 		r.pendingProofs = slices.DeleteFunc(r.pendingProofs, func(pending segment.Proof) bool { return pending.NewestNumber <= lastNumber })

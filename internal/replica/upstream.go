@@ -73,7 +73,7 @@ type upstream struct {
 // selectSource subscribes to the first candidate without a recent failure, else to the one whose
 // failure is oldest. If every candidate has failed, it also asks the Locator.
 func (r *Replica) selectSource(now time.Time) {
-	if r.isOrigin || !r.isStarted() {
+	if r.isOrigin || !r.isStarted() || r.isSuperseded() {
 		return
 	}
 	failedAt := r.upstream.failedAt
@@ -103,7 +103,7 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		return
 	}
 	if u.source != "" {
-		r.hub.sendUnsubscribe(u.source, r.stream)
+		r.hub.sendUnsubscribe(u.source, r.key)
 	}
 	relay := r.encodeRelay(next)
 	u.source, u.ancestors = next.server, nil
@@ -136,7 +136,7 @@ func (r *Replica) requestProof() {
 func (r *Replica) encodeSubscription(relay *replicapb.Relay) *replicapb.Control {
 	openNumber := r.open.GetNumber()
 	return &replicapb.Control{
-		Stream: r.stream, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
+		Stream: r.key, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
 		OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
 	}
 }
@@ -152,7 +152,7 @@ func (r *Replica) recordFailure(reason changeReason, now time.Time) {
 		u.timeoutCount = min(u.timeoutCount+1, maxTimeoutCount)
 	}
 	r.hub.metrics.sourceFailures.WithLabelValues(string(reason)).Inc()
-	r.hub.options.Logger.Debug("replica source failed", "stream", r.stream, "source", u.source, "reason", reason)
+	r.hub.options.Logger.Debug("replica source failed", "stream", r.key, "source", u.source, "reason", reason)
 }
 
 func (r *Replica) replaceSource(next candidate, reason changeReason, now time.Time) {
@@ -172,7 +172,7 @@ func (r *Replica) failSource(failed cluster.NodeID, reason changeReason, now tim
 func (r *Replica) handleStatus(from cluster.NodeID, received status, now time.Time) {
 	u := &r.upstream
 	if from != u.source {
-		r.hub.sendUnsubscribe(from, r.stream)
+		r.hub.sendUnsubscribe(from, r.key)
 	} else {
 		u.heardAt, u.hasAnswered, u.isSourceSaturated = now, true, received.isSenderSaturated
 		if received.hasRoute {
@@ -189,7 +189,9 @@ func (r *Replica) handleStatus(from cluster.NodeID, received status, now time.Ti
 
 func (r *Replica) applyRoute(received status, now time.Time) {
 	u := &r.upstream
-	r.setLocation(received.location, now)
+	if r.setLocation(received.location, now) && !received.measured.IsZero() {
+		r.setMeasuredRenditions(received.measured, now)
+	}
 	ancestors := append([]cluster.NodeID{u.source}, received.ancestors...)
 	if len(ancestors) > maxDepth || slices.Contains(ancestors, r.hub.options.Self) {
 		r.failSource(u.source, reasonBadRoute, now)
@@ -218,6 +220,10 @@ func (r *Replica) sharesShortage(now time.Time) bool {
 func (r *Replica) checkUpstream(now time.Time) {
 	u := &r.upstream
 	switch {
+	case r.isSuperseded():
+		r.isOrigin = false
+		r.setSource(candidate{}, now)
+		return
 	case r.isOrigin:
 		r.fetchUnpublishedSegment(now)
 	case u.source == "":

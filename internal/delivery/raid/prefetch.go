@@ -34,12 +34,12 @@ func (p *prefetch) isUnavailable(now time.Time) bool {
 // JoinPreparer fetches what a join needs besides the newest segment of a replica.
 type JoinPreparer func(ctx context.Context, source *replica.Replica)
 
-// Run prefetches the targets of the streams for which hasAudience is true, until ctx ends.
-func (s *Service) Run(ctx context.Context, hasAudience func(stream string) bool, prepareJoin JoinPreparer) error {
+// Run prefetches the targets of the streams that have viewers, in their renditions and the default one, until ctx ends.
+func (s *Service) Run(ctx context.Context, listSelectors func(stream string) []string, prepareJoin JoinPreparer) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	for timing.WaitForChange(ctx, s.changed, timeouts.ProofInterval) == nil {
-		targets := listTargets(s.getRaids(), hasAudience, time.Now())
+		targets := listTargets(s.getRaids(), listSelectors, time.Now())
 		for stream, running := range s.prefetches.Range {
 			if !targets[stream.(string)] {
 				running.(*prefetch).cancel()
@@ -61,23 +61,28 @@ func (s *Service) Run(ctx context.Context, hasAudience func(stream string) bool,
 	return nil
 }
 
-// listTargets returns the streams to which an audience will be sent, also by a chain of raids.
-func listTargets(raids map[string]api.Raid, hasAudience func(stream string) bool, now time.Time) map[string]bool {
+// listTargets returns the replica keys to which an audience will be sent, also by a chain of raids.
+func listTargets(raids map[string]api.Raid, listSelectors func(stream string) []string, now time.Time) map[string]bool {
 	targets := make(map[string]bool)
 	for source, raid := range raids {
-		if !isActive(raid, now) || !hasAudience(source) {
+		if !isActive(raid, now) {
 			continue
 		}
-		for enteredAt := (time.Time{}); enteredAt.Before(raid.SwitchAt); raid = raids[raid.To] {
+		selectors := listSelectors(source)
+		for enteredAt := (time.Time{}); len(selectors) > 0 && enteredAt.Before(raid.SwitchAt); raid = raids[raid.To] {
 			targets[raid.To], enteredAt = true, raid.SwitchAt
+			for _, selector := range selectors {
+				targets[cluster.FormatReplicaKey(raid.To, selector)] = true
+			}
 		}
 	}
 	return targets
 }
 
-// holdReplica returns when ctx ends, or when stream cannot be located or is offline.
-func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, stream string, prepareJoin JoinPreparer) {
-	source, err := hub.AcquireReplica(ctx, stream)
+// holdReplica returns when ctx ends, or when the stream of key cannot be located or is offline.
+func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, key string, prepareJoin JoinPreparer) {
+	stream, selector := cluster.SplitReplicaKey(key)
+	source, err := hub.AcquireRendition(ctx, stream, selector)
 	if err != nil {
 		p.isOffline.Store(errors.Is(err, cluster.ErrStreamUnknown))
 		return
@@ -85,7 +90,7 @@ func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, stream str
 	defer source.ReleaseReference()
 	p.source.Store(source)
 	defer p.source.Store(nil)
-	hub.SetDraining(stream, false)
+	hub.SetDraining(source.GetKey(), false)
 	for ctx.Err() == nil {
 		snapshot := source.GetSnapshot()
 		if p.isOffline.Store(snapshot.Ended); snapshot.Ended {

@@ -19,8 +19,13 @@ func TestTargetsFollowOnlyLaterRaids(t *testing.T) {
 		"c":       {To: "a", SwitchAt: now.Add(2 * time.Second)},
 		"expired": {To: "a", SwitchAt: now.Add(-timeouts.RaidLinger)},
 	}
-	for source, expected := range map[string][]string{"a": {"b", "c"}, "c": {"a"}, "expired": nil, "other": nil} {
-		targets := listTargets(raids, func(stream string) bool { return stream == source }, now)
+	for source, expected := range map[string][]string{"a": {"b", "b/low", "c", "c/low"}, "c": {"a"}, "expired": nil, "other": nil} {
+		targets := listTargets(raids, func(stream string) []string {
+			if stream != source {
+				return nil
+			}
+			return []string{map[string]string{"a": "low"}[stream]}
+		}, now)
 		if actual := slices.Sorted(maps.Keys(targets)); !slices.Equal(actual, expected) {
 			t.Errorf("targets of %s = %v, expected %v", source, actual, expected)
 		}

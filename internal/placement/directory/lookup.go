@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/http"
@@ -84,6 +85,9 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if err := s.checkRoutable(request.Context(), route.Stream, acceptsEnded, after); err != nil {
 		return "", err
 	}
+	if selector := getSelector(request, query); selector != "" {
+		route.Stream = cmp.Or(s.GetLocation(route.Stream).SelectRendition(selector).Stream, route.Stream)
+	}
 	decision, refusalDelay := s.routeViewer(time.Now(), route)
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
 	if !found {
@@ -108,6 +112,15 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 		return target.PublicURL + request.URL.EscapedPath(), nil
 	}
 	return target.PublicURL + request.URL.EscapedPath() + "?" + rawQuery, nil
+}
+
+// getSelector returns the rendition that a lookup names, or "". The server validates it.
+func getSelector(request *http.Request, query url.Values) string {
+	if request.Pattern == api.RouteHLSSession {
+		selector, _ := api.SplitSessionFile(request.PathValue("file"))
+		return selector
+	}
+	return query.Get(api.QueryRendition)
 }
 
 // rewriteQuery names the viewer's region for a node that would otherwise assume its own.

@@ -49,7 +49,7 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 	if location == nil {
 		return &directorypb.LocateResponse{}, err
 	}
-	sources := r.options.Policy.ChooseSources(time.Now(), r.random, request.Stream, cluster.NodeID(request.Server))
+	sources := r.options.Policy.ChooseSources(time.Now(), r.random, location.Stream, cluster.NodeID(request.Server))
 	return &directorypb.LocateResponse{
 		Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources), EndConfirmed: !request.SkipConfirmation && err == nil && !location.Live,
 	}, nil
@@ -95,6 +95,9 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 		CanMove:        request.CanMove,
 		IsRefused:      request.Refused,
 		IsReturning:    request.Returning,
+	}
+	if location != nil {
+		route.Stream = location.Stream
 	}
 	decision, refusalDelay := r.routeViewer(now, route)
 	if route.EntryServer != "" {

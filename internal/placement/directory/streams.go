@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,8 +30,18 @@ func (o streamObserver) SetStream(location cluster.StreamLocation) {
 		o.deleteLocation(location.Stream)
 		return
 	}
-	o.options.Policy.SetStream(time.Now(), location)
-	o.locations.Store(location.Stream, &location) // Last, so that lookups find it in the policy.
+	keys := listReplicaKeys(location)
+	for _, key := range keys {
+		_, selector := cluster.SplitReplicaKey(key)
+		o.options.Policy.SetStream(time.Now(), location.SelectRendition(selector))
+	}
+	previous := o.GetLocation(location.Stream)
+	o.locations.Store(location.Stream, &location) // After the policy has its keys, so that lookups find them.
+	for _, key := range listReplicaKeys(previous)[1:] {
+		if !slices.Contains(keys, key) {
+			o.options.Policy.RemoveStream(time.Now(), key)
+		}
+	}
 }
 
 func (o streamObserver) RemoveStream(stream string) {
@@ -41,8 +52,21 @@ func (o streamObserver) RemoveStream(stream string) {
 
 // deleteLocation requires s.mutex.
 func (s *Service) deleteLocation(stream string) {
+	location := s.GetLocation(stream)
+	location.Stream = stream
 	s.locations.Delete(stream)
-	s.options.Policy.RemoveStream(time.Now(), stream)
+	for _, key := range listReplicaKeys(location) {
+		s.options.Policy.RemoveStream(time.Now(), key)
+	}
+}
+
+// listReplicaKeys returns the key of each rendition of a stream. The first is that of the default one.
+func listReplicaKeys(location cluster.StreamLocation) []string {
+	keys := []string{location.Stream}
+	for index := 1; index < location.Renditions.GetCount(); index++ {
+		keys = append(keys, cluster.FormatReplicaKey(location.Stream, location.Renditions.GetRendition(index).Name))
+	}
+	return keys
 }
 
 // waitForStreams returns once the watch has loaded the stream records, even if etcd has failed since.
@@ -58,9 +82,14 @@ func (s *Service) waitForStreams(ctx context.Context) {
 }
 
 // findLocation returns nil if the watch has not shown stream as live or in the window since its last takedown.
-func (s *Service) findLocation(stream string) *cluster.StreamLocation {
+// It also takes a replica key, which it resolves.
+func (s *Service) findLocation(key string) *cluster.StreamLocation {
+	stream, selector := cluster.SplitReplicaKey(key)
 	value, _ := s.locations.Load(stream)
 	location, _ := value.(*cluster.StreamLocation)
+	if location != nil && selector != "" {
+		return new(location.SelectRendition(selector))
+	}
 	return location
 }
 

@@ -13,6 +13,9 @@ import (
 
 func fetchSegment(ctx context.Context, session Session, number uint64) (*segment.Segment, error) {
 	fetched, err := session.FetchSegment(ctx, number)
+	if err == nil && fetched.IsGap {
+		return nil, api.NewProblem(http.StatusGone, api.ProblemRenditionGap, "rendition %q has no content for segment %d", fetched.GetRenditionName(), number)
+	}
 	return fetched, api.ConvertReadError(err, number)
 }
 
@@ -61,18 +64,18 @@ func (w partialBodyWriter) Write(body []byte) (int, error) {
 func (w partialBodyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // serveInitialization sends the prefix of the newest segment with discontinuityCount.
-func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseWriter, session Session, stream string, discontinuityCount uint64) error {
+func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath, discontinuityCount uint64) error {
 	snapshot, err := session.WaitUntilCurrent(ctx)
 	if err != nil {
 		return err
 	}
 	if len(snapshot.Segments) == 0 {
-		return api.NewOfflineProblem(stream)
+		return api.NewOfflineProblem(path.stream)
 	}
 	var body []byte
 	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.DiscontinuityCount == discontinuityCount {
 		body = open.Parts[0].Body
-	} else if number, err := s.catalog.findDiscontinuitySequence(stream, snapshot, discontinuityCount); err != nil {
+	} else if number, err := s.catalog.findDiscontinuitySequence(path.key, snapshot, discontinuityCount); err != nil {
 		return err
 	} else if number != 0 {
 		fetched, err := fetchSegment(ctx, session, number)

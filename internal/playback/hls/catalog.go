@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -48,11 +49,11 @@ type catalog struct {
 	logger   *slog.Logger
 	listings singleflight.Group
 
-	mu      sync.Mutex // Guards the maps below, and the fields of their values.
-	indexes map[string]*streamIndex
+	mu      sync.Mutex              // Guards the maps below, and the fields of their values.
+	indexes map[string]*streamIndex // By replica key.
 }
 
-// streamIndex is what this server knows of the window of one stream.
+// streamIndex is what this server knows of the window of one rendition of a stream.
 type streamIndex struct {
 	segments map[uint64]segment.Info
 	usedAt   time.Time
@@ -86,6 +87,11 @@ func (c *catalog) useIndex(stream string) *streamIndex {
 	}
 	index.usedAt = time.Now()
 	return index
+}
+
+// findIndex returns nil or the index of path, whose key may be unresolved. It requires c.mu.
+func (c *catalog) findIndex(path sessionPath) *streamIndex {
+	return cmp.Or(c.indexes[path.key], c.indexes[path.stream])
 }
 
 // addSnapshot returns the newest segment of snapshot, which must have one.
@@ -158,15 +164,15 @@ func (c *catalog) findDiscontinuitySequence(stream string, snapshot *replica.Sna
 	defer c.mu.Unlock()
 	index := c.useIndex(stream)
 	newest := index.addSnapshot(snapshot)
-	if newest.DiscontinuityCount == discontinuityCount {
+	if newest.DiscontinuityCount == discontinuityCount && !newest.IsGap {
 		return newest.Number, nil
 	}
 	for _, known := range index.segments {
-		if known.DiscontinuityCount == discontinuityCount {
+		if known.DiscontinuityCount == discontinuityCount && !known.IsGap {
 			number = max(number, known.Number)
 		}
 	}
-	if number == 0 && discontinuityCount < newest.DiscontinuityCount && index.completeThrough+1 < newest.Number {
+	if number == 0 && discontinuityCount <= newest.DiscontinuityCount && index.completeThrough+1 < newest.Number {
 		return 0, errListingNeeded
 	}
 	return number, nil
@@ -213,20 +219,20 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 }
 
 // markSeen records that the viewer has received a playlist with the newest segment.
-func (c *catalog) markSeen(stream string, viewerID uint64) {
+func (c *catalog) markSeen(path sessionPath) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if index := c.indexes[stream]; index != nil && index.newest != nil {
-		index.seenBy[viewerID] = true
+	if index := c.findIndex(path); index != nil && index.newest != nil {
+		index.seenBy[path.viewerID] = true
 	}
 }
 
 // waitForUnseenSegment returns once the stream has a segment that the viewer has not seen, or that
 // segment is overdue.
-func (c *catalog) waitForUnseenSegment(ctx context.Context, stream string, viewerID uint64) {
+func (c *catalog) waitForUnseenSegment(ctx context.Context, path sessionPath) {
 	c.mu.Lock()
-	index := c.indexes[stream]
-	if index == nil || !index.seenBy[viewerID] {
+	index := c.findIndex(path)
+	if index == nil || !index.seenBy[path.viewerID] {
 		c.mu.Unlock()
 		return
 	}

@@ -42,10 +42,14 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		path.signature = signature
 	}
 	viewer := newSessionRequest(stream, api.TrimSignature(query.Get(api.QueryToken)), path.region, query)
+	if viewer.Rendition, err = api.GetRenditionName(request); err != nil {
+		return err
+	}
 	isRewind := request.Pattern == api.RouteHLSRewind
 	viewer.NeedsLiveBroadcast = !isRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
+		path.key = session.GetReplicaKey()
 		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, request.Pattern, holdUntil)
 		if err != nil {
 			return err
@@ -55,7 +59,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		}
 		if !isRewind {
 			path.firstNumber = infos[0].Number
-		} else if window, hasHole := s.catalog.listNewestSegments(request.Context(), stream, snapshot, maxListedCount); !hasHole {
+		} else if window, hasHole := s.catalog.listNewestSegments(request.Context(), path.key, snapshot, maxListedCount); !hasHole {
 			path.startNumber, infos = window[0].Number, window
 		} else {
 			path.startNumber = window[len(window)-1].WindowStart
@@ -64,8 +68,8 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		claims, _ := s.options.Signer.VerifyToken(path.token, time.Now()) // This server has just signed it.
 		path.viewerID = claims.ViewerID
 		s.catalog.beginSession(path)
-		attributes, backupURLs := s.catalog.formatVariantAttributes(stream, snapshot, infos), s.selectBackupVariants(request, path, claims)
-		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(s.options.Self.PublicURL, path, attributes, backupURLs))
+		variants, backups := s.catalog.listVariants(path.key, viewer.Rendition, snapshot, infos), s.selectBackupPathways(request, path, claims)
+		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(pathway{s.options.Self.PublicURL, path}, variants, backups))
 		return nil
 	})
 }
@@ -88,7 +92,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream, rou
 		var infos []segment.Info
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (route == api.RouteHLSRewind || !snapshot.Ended) {
-			infos = s.catalog.listInitialSegments(ctx, stream, fetchInitialSegments(ctx, session.FetchSegment, snapshot))
+			infos = s.catalog.listInitialSegments(ctx, session.GetReplicaKey(), fetchInitialSegments(ctx, session.FetchSegment, snapshot))
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {

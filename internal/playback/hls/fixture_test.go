@@ -135,6 +135,8 @@ func (f *fixture) GetRaidNotice() raid.Notice { return f.notice }
 
 func (f *fixture) CommitSlot() {}
 
+func (f *fixture) GetReplicaKey() string { return "show" }
+
 func (f *fixture) SignToken() string {
 	return f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
 }

@@ -41,6 +41,9 @@ type partList struct {
 	open *replica.OpenSegment
 	// target is PART-TARGET, in whole milliseconds.
 	target time.Duration
+	// renditions get an EXT-X-RENDITION-REPORT, whose URI ends with reportQuery.
+	renditions  segment.Renditions
+	reportQuery string
 }
 
 // listParts returns the parts that snapshot has of the end of infos, within maxAge of the live edge, and of the open segment. A server
@@ -84,11 +87,11 @@ func (l partList) computeOpenDuration() (duration time.Duration) {
 	return duration
 }
 
-func (l partList) appendWholeParts(playlist []byte, number uint64, suffix string) []byte {
+func (l partList) appendWholeParts(playlist []byte, number uint64, names fileNames) []byte {
 	for _, whole := range l.whole {
 		if whole.Number == number {
 			for _, part := range whole.Parts {
-				playlist = appendPart(playlist, number, part, suffix)
+				playlist = appendPart(playlist, number, part, names)
 			}
 		}
 	}
@@ -96,19 +99,35 @@ func (l partList) appendWholeParts(playlist []byte, number uint64, suffix string
 }
 
 // appendOpenParts ends the playlist whose last whole segment is newest.
-func (l partList) appendOpenParts(playlist []byte, newest segment.Info, suffix string) []byte {
+func (l partList) appendOpenParts(playlist []byte, newest segment.Info, names fileNames) []byte {
 	number := newest.Number + 1
 	if l.open != nil {
-		playlist, number = appendSegmentTags(playlist, l.open.Info, false), l.open.Info.Number
+		playlist, number = appendSegmentTags(playlist, l.open.Info, false, names), l.open.Info.Number
 		for _, part := range l.open.Parts {
-			playlist = appendPart(playlist, number, part.PartInfo, suffix)
+			playlist = appendPart(playlist, number, part.PartInfo, names)
 		}
 	}
-	return fmt.Appendf(playlist, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d%s\"\n", number, l.countOpenParts(), suffix)
+	playlist = fmt.Appendf(playlist, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s%d.%d%s\"\n", names.prefix, number, l.countOpenParts(), names.suffix)
+	return l.appendRenditionReports(playlist, newest, names)
 }
 
-func appendPart(playlist []byte, number uint64, part segment.PartInfo, suffix string) []byte {
-	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), number, part.Index, suffix)
+// appendRenditionReports states this playlist's end for the other renditions, which have the same numbers. The server may have no
+// copy of them. If one lags, the player's first reload of it waits.
+func (l partList) appendRenditionReports(playlist []byte, newest segment.Info, names fileNames) []byte {
+	sequence, partCount := newest.GetMediaSequence(), newest.PartCount
+	if l.open != nil {
+		sequence, partCount = sequence+1, len(l.open.Parts)
+	}
+	for _, other := range l.renditions.ListRenditions() {
+		if prefix := api.JoinSessionFile(other.Name, ""); prefix != names.prefix {
+			playlist = fmt.Appendf(playlist, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n", prefix+playlistFile+l.reportQuery, sequence, partCount-1)
+		}
+	}
+	return playlist
+}
+
+func appendPart(playlist []byte, number uint64, part segment.PartInfo, names fileNames) []byte {
+	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%s%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), names.prefix, number, part.Index, names.suffix)
 	if part.IsIndependent {
 		playlist = append(playlist, ",INDEPENDENT=YES"...)
 	}
@@ -120,14 +139,14 @@ func isAbsence(err error) bool {
 }
 
 // fetchPart asks the holders before it reports an absence, because a replica cannot fetch the parts of an abandoned segment.
-func (s *Service) fetchPart(ctx context.Context, session Session, stream string, number uint64, index int) (*segment.Part, error) {
+func (s *Service) fetchPart(ctx context.Context, session Session, key string, number uint64, index int) (*segment.Part, error) {
 	requested, err := session.FetchPart(ctx, number, index)
 	if !isAbsence(err) {
 		return requested, err
 	}
 	// All players of a stream ask for the same part at once.
-	stored, readErr, _ := s.partReads.Do(fmt.Sprint(stream, "/", number, "/", index), func() (any, error) {
-		return s.options.Window.ReadPart(context.WithoutCancel(ctx), stream, number, index)
+	stored, readErr, _ := s.partReads.Do(fmt.Sprint(key, "/", number, "/", index), func() (any, error) {
+		return s.options.Window.ReadPart(context.WithoutCancel(ctx), key, number, index)
 	})
 	if isAbsence(readErr) {
 		return nil, err
@@ -137,8 +156,8 @@ func (s *Service) fetchPart(ctx context.Context, session Session, stream string,
 }
 
 // servePart also answers a preload hint, once its part is saved.
-func (s *Service) servePart(ctx context.Context, writer http.ResponseWriter, session Session, stream string, number uint64, index int) error {
-	requested, err := s.fetchPart(ctx, session, stream, number, index)
+func (s *Service) servePart(ctx context.Context, writer http.ResponseWriter, session Session, key string, number uint64, index int) error {
+	requested, err := s.fetchPart(ctx, session, key, number, index)
 	if err != nil {
 		return api.ConvertReadError(err, number)
 	}

@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // File names below a sessionPath, besides segments and initialization sections.
@@ -25,7 +26,11 @@ const (
 // query, to relative URIs. Any server can continue from it.
 type sessionPath struct {
 	stream string
-	token  string
+	// rendition is the prefix of the requested file, or "" for the default rendition.
+	rendition string
+	// key is the replica key of rendition. It is resolved once the request has a Session.
+	key   string
+	token string
 	// signature authorizes a private stream. It is verified before the request gets here.
 	signature string
 	// firstNumber is the lowest segment that the playlist lists, or 0 for the rewind playlist.
@@ -56,6 +61,11 @@ func (p sessionPath) buildPath(file string) string {
 		url.PathEscape(api.JoinTokenAndSignature(p.token, p.signature)), p.firstNumber, url.PathEscape(p.region), url.PathEscape(file))
 }
 
+// buildPlaylistURL returns the media playlist of rendition on the node at baseURL.
+func (p sessionPath) buildPlaylistURL(baseURL, rendition string) string {
+	return baseURL + p.buildPath(api.JoinSessionFile(rendition, playlistFile)) + p.formatQuery()
+}
+
 // parseSessionPath returns the path values of api.RouteHLSSession. The token must be authentic
 // and for the stream. It may have expired, because a player never changes its URL.
 func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath, token.Claims, error) {
@@ -64,6 +74,11 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 		return sessionPath{}, token.Claims{}, err
 	}
 	path := sessionPath{stream: stream, region: request.PathValue("region")}
+	path.rendition, _ = api.SplitSessionFile(request.PathValue("file"))
+	if err := segment.ValidateRenditionName(path.rendition); path.rendition != "" && err != nil {
+		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("%v", err)
+	}
+	path.key = cluster.FormatReplicaKey(stream, path.rendition)
 	path.token, path.signature = api.SplitTokenAndSignature(request)
 	if path.firstNumber, err = strconv.ParseUint(request.PathValue("first"), 10, 64); err != nil {
 		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("first segment %q is not a number", request.PathValue("first"))

@@ -40,6 +40,7 @@ const (
 // Session is the part of *delivery.Session that playback uses.
 type Session interface {
 	CommitSlot()
+	GetReplicaKey() string
 	SignToken() string
 	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
@@ -53,7 +54,7 @@ type Session interface {
 	Close()
 }
 
-// Window reads what the holders of a stream have saved.
+// Window reads what the holders of a stream have saved, by replica key.
 type Window interface {
 	// ListWindow returns cluster.ErrStreamUnknown if there is no segment.
 	ListWindow(ctx context.Context, stream string) (segment.Listing, error)
@@ -136,7 +137,7 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 			session.Close()
 		}
 		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || errors.Is(err, errSegmentAwaited) || errors.Is(err, errReloadTimeout) ||
-			time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+			errors.Is(err, delivery.ErrRiseDenied) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
 			return err
 		}
 	}

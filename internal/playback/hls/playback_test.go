@@ -305,7 +305,7 @@ func TestSteeringNamesAvailableBackups(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, clone := range manifest.PathwayClones {
-				elements := strings.Split(clone.URIReplacement.PerVariantURIs[variantID], "/")
+				elements := strings.Split(clone.URIReplacement.PerVariantURIs["source"], "/")
 				if claims, err := f.signer.VerifyToken(elements[6], time.Now().Add(pathwayPeriod-time.Second)); err == nil && claims.ViewerID == 1 {
 					hosts = append(hosts, elements[2])
 				}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -14,23 +15,32 @@ const (
 	playlistContentType  = "application/vnd.apple.mpegurl"
 	initializationPrefix = "init-"
 	programTimeLayout    = "2006-01-02T15:04:05.000Z"
-	// initialPathway and variantID are the names that the steering manifest refers to.
-	initialPathway = "initial"
-	variantID      = "source"
+	initialPathway       = "initial"
 )
 
 func isMP4(info segment.Info) bool {
 	return strings.HasPrefix(info.ContentType, media.ContentTypeMP4)
 }
 
-// formatMultivariantPlaylist has a variant of one of listedPathways for each of backupURLs.
-func formatMultivariantPlaylist(serverURL string, path sessionPath, attributes string, backupURLs []string) []byte {
-	const variantFormat = "#EXT-X-STREAM-INF:%s,PATHWAY-ID=%q,STABLE-VARIANT-ID=%q\n%s\n"
-	query := path.formatQuery()
-	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n", serverURL+path.buildPath(steeringFile)+query, initialPathway)
-	playlist = fmt.Appendf(playlist, variantFormat, attributes, initialPathway, variantID, serverURL+path.buildPath(playlistFile)+query)
-	for index, backupURL := range backupURLs {
-		playlist = fmt.Appendf(playlist, variantFormat, attributes, listedPathways[index], variantID, backupURL)
+// fileNames has what surrounds the numbers in the URIs of one media playlist.
+type fileNames struct{ prefix, suffix string }
+
+// formatMultivariantPlaylist has each of variants for the initial pathway, and for one of listedPathways for each of backups.
+func formatMultivariantPlaylist(initial pathway, variants []variant, backups []pathway) []byte {
+	names := make([]string, len(variants))
+	for index, listed := range variants {
+		names[index] = listed.rendition
+	}
+	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=%q\n", initial.path.buildSteeringURL(initial.baseURL, names), initialPathway)
+	appendVariants := func(id string, server pathway) {
+		for _, listed := range variants {
+			playlist = fmt.Appendf(playlist, "#EXT-X-STREAM-INF:%s,PATHWAY-ID=%q,STABLE-VARIANT-ID=%q\n%s\n",
+				listed.attributes, id, formatVariantID(listed.rendition), server.path.buildPlaylistURL(server.baseURL, listed.rendition))
+		}
+	}
+	appendVariants(initialPathway, initial)
+	for index, backup := range backups {
+		appendVariants(listedPathways[index], backup)
 	}
 	return playlist
 }
@@ -44,9 +54,9 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	if hasDiscontinuityTag(first) {
 		discontinuitySequence--
 	}
-	version, suffix := 3, ".ts"
+	version, names := 3, fileNames{api.JoinSessionFile(listed.rendition, ""), ".ts"}
 	if isMP4(first) {
-		version, suffix = 7, ".m4s"
+		version, names.suffix = 7, ".m4s"
 	}
 	playlist := fmt.Appendf(make([]byte, 0, 256+96*len(listed.infos)),
 		"#EXTM3U\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
@@ -58,21 +68,24 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
 	for index, info := range listed.infos {
-		playlist = parts.appendWholeParts(appendSegmentTags(playlist, info, index == 0), info.Number, suffix)
+		playlist = parts.appendWholeParts(appendSegmentTags(playlist, info, index == 0, names), info.Number, names)
+		if info.IsGap {
+			playlist = append(playlist, "#EXT-X-GAP\n"...)
+		}
 		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
-		playlist = append(append(strconv.AppendUint(append(playlist, ",\n"...), info.Number, 10), suffix...), '\n')
+		playlist = append(append(strconv.AppendUint(append(append(playlist, ",\n"...), names.prefix...), info.Number, 10), names.suffix...), '\n')
 	}
 	if listed.hasEnded {
 		return append(playlist, "#EXT-X-ENDLIST\n"...)
 	}
 	if parts.target != 0 {
-		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], suffix)
+		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], names)
 	}
 	return playlist
 }
 
 // appendSegmentTags appends the tags that precede a segment's parts.
-func appendSegmentTags(playlist []byte, info segment.Info, isFirst bool) []byte {
+func appendSegmentTags(playlist []byte, info segment.Info, isFirst bool, names fileNames) []byte {
 	if info.ProgramTimeNanos != 0 {
 		playlist = append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...)
 		playlist = append(time.Unix(0, info.ProgramTimeNanos).UTC().AppendFormat(playlist, programTimeLayout), '\n')
@@ -81,7 +94,7 @@ func appendSegmentTags(playlist []byte, info segment.Info, isFirst bool) []byte 
 		playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 	}
 	if isMP4(info) && (isFirst || info.Discontinuity) {
-		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%d.mp4\"\n", initializationPrefix, info.DiscontinuityCount)
+		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%s%d.mp4\"\n", names.prefix, initializationPrefix, info.DiscontinuityCount)
 	}
 	return playlist
 }

@@ -15,7 +15,7 @@ const (
 	minTargetDurationCount = 3
 )
 
-// progress describes the latest playlist of a session on this server.
+// progress describes the latest playlist of a session on this server, in any rendition. The index of the default rendition has it.
 type progress struct {
 	firstNumber, lastNumber    uint64
 	targetDuration, partTarget time.Duration
@@ -27,6 +27,8 @@ type progress struct {
 
 // mediaPlaylist is the content of a session's playlist.
 type mediaPlaylist struct {
+	// rendition is sessionPath.rendition.
+	rendition      string
 	infos          []segment.Info
 	targetDuration time.Duration
 	hasEnded       bool
@@ -42,16 +44,19 @@ type mediaPlaylist struct {
 func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot, admittedAt time.Time, isProven bool) (mediaPlaylist, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
-	newest := index.addSnapshot(snapshot)
-	previous, hasPrevious := index.sessions[path.viewerID]
+	index, isLive := c.useIndex(path.key), path.firstNumber != 0
+	newest, sessions := index.addSnapshot(snapshot), index.sessions
+	if path.key != path.stream {
+		sessions = c.useIndex(path.stream).sessions
+	}
+	previous, hasPrevious := sessions[path.viewerID]
 	if previous.isLive != isLive {
 		previous, hasPrevious = progress{}, false
 	}
 	// A viewer that has been admitted anew may have had later playlists elsewhere, so previous has only lower bounds.
 	hasPrevious = hasPrevious && !previous.listedAt.Before(admittedAt)
 	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
-	listed := mediaPlaylist{infos: infos, hasEnded: snapshot.IsFinal}
+	listed := mediaPlaylist{rendition: path.rendition, infos: infos, hasEnded: snapshot.IsFinal}
 	start, isLongEnough := listed.slideStart(path)
 	switch {
 	case hasHole && (!isLive || !isLongEnough || (hasPrevious && previous.lastNumber+1 < infos[0].Number)):
@@ -68,6 +73,9 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	}
 	if path.partTarget != 0 && isLive && !path.isChromium {
 		listed.parts = listParts(snapshot, listed.infos, partListTargetDurations*listed.targetDuration, max(path.partTarget, previous.partTarget))
+		if path.rendition != "" {
+			listed.parts.renditions, listed.parts.reportQuery = snapshot.Location.Renditions, path.formatQuery()
+		}
 		listed.targetDuration = max(listed.targetDuration, segment.RoundDuration(listed.parts.computeOpenDuration()))
 	}
 	skips := previous.skips
@@ -78,7 +86,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		skips.addTag(listed.infos, previous.lastNumber)
 		skips.applyTags(listed.infos)
 	}
-	index.sessions[path.viewerID] = progress{
+	sessions[path.viewerID] = progress{
 		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 		skips: skips, partTarget: listed.parts.target,
 	}

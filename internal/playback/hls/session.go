@@ -32,7 +32,7 @@ type sessionFile struct {
 }
 
 func parseFileName(name string) sessionFile {
-	if name == playlistFile {
+	if _, name = api.SplitSessionFile(name); name == playlistFile {
 		return sessionFile{resource: resourcePlaylist}
 	}
 	stem, extension, _ := strings.Cut(name, ".")
@@ -55,8 +55,9 @@ func parseFileName(name string) sessionFile {
 func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Request) {
 	path, _, err := parseSessionPath(request, s.options.Signer)
 	var directive reloadDirective
-	if err == nil && request.URL.RawQuery != "" && request.PathValue("file") == playlistFile {
+	if err == nil && request.URL.RawQuery != "" && parseFileName(request.PathValue("file")).resource == resourcePlaylist {
 		directive = parseReloadDirective(request.URL.Query(), path.partTarget != 0 && path.firstNumber != 0 && !path.isChromium)
+		directive.awaited.Rendition = path.rendition
 	}
 	if directive.awaited.MediaSequence != 0 {
 		s.serveBlockingReload(writer, request.Clone(request.Context()), path, directive) // The server reuses the original request.
@@ -78,7 +79,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		needsUnseenSegment := resource == resourcePlaylist && directive.awaited.MediaSequence == 0 && request.Header.Get("Range") != ""
 		if needsUnseenSegment {
 			s.extendSlot(path.getSlotClaims(), timeouts.SlotLease)
-			s.catalog.waitForUnseenSegment(request.Context(), path.stream, path.viewerID)
+			s.catalog.waitForUnseenSegment(request.Context(), path)
 		}
 		if err = s.serveSessionFile(writer, request, path, parsed, directive); errors.Is(err, errSegmentAwaited) {
 			for _, name := range []string{api.HeaderRaid, api.HeaderRaidDelay, api.HeaderRaidID} { // The raid may be canceled during the next wait.
@@ -86,7 +87,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 			}
 			return false
 		} else if err == nil && needsUnseenSegment {
-			s.catalog.markSeen(path.stream, path.viewerID)
+			s.catalog.markSeen(path)
 		}
 	}
 	if resource == resourceSegment && s.options.ReportFetch != nil {
@@ -128,17 +129,17 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, receivedAt := request.Context(), time.Now()
 	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
-	viewer.BlockedAt = directive.blockedAt
+	viewer.BlockedAt, viewer.Rendition = directive.blockedAt, path.rendition
 	respond := func(session Session) error {
-		switch file.resource {
+		switch path.key = session.GetReplicaKey(); file.resource {
 		case resourcePlaylist:
 			return s.servePlaylist(writer, request, session, path, directive, receivedAt)
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, file.number)
 		case resourcePart:
-			return s.servePart(ctx, writer, session, path.stream, file.number, file.partIndex)
+			return s.servePart(ctx, writer, session, path.key, file.number, file.partIndex)
 		default:
-			return s.serveInitialization(ctx, writer, session, path.stream, file.number)
+			return s.serveInitialization(ctx, writer, session, path, file.number)
 		}
 	}
 	// Each attempt has a new session, so that the wait for a listing does not outdate the snapshot.
@@ -151,7 +152,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 			return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
 				"the playlist of stream %s cannot continue within %v: %v", path.stream, listingHoldTime, err).WithRetryAfter(time.Second)
 		case errors.Is(err, errListingNeeded):
-			s.catalog.refreshIndex(ctx, path.stream)
+			s.catalog.refreshIndex(ctx, path.key)
 		default:
 			timing.SleepFor(ctx, proofPollInterval)
 		}

@@ -11,6 +11,7 @@ type playlistKey struct {
 	wholeCount, openPartCount           int
 	targetDuration, partTarget          time.Duration
 	hasEnded, canBlockReload            bool
+	rendition, reportQuery              string
 }
 
 // formatSharedPlaylist is formatMediaPlaylist, once for all sessions with the same playlist. The result is read-only.
@@ -20,11 +21,11 @@ func (c *catalog) formatSharedPlaylist(path sessionPath, listed mediaPlaylist, c
 	}
 	key := playlistKey{
 		listed.infos[0].Number, listed.infos[len(listed.infos)-1].Number, listed.parts.open.GetNumber(), len(listed.parts.whole), listed.parts.countOpenParts(),
-		listed.targetDuration, listed.parts.target, listed.hasEnded, canBlockReload,
+		listed.targetDuration, listed.parts.target, listed.hasEnded, canBlockReload, listed.rendition, listed.parts.reportQuery,
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shared := c.useIndex(path.stream).playlists
+	shared := c.useIndex(path.key).playlists
 	if shared[key] == nil {
 		if len(shared) >= maxSharedPlaylists {
 			clear(shared)

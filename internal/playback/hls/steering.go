@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	localBackupCount    = 2
 	maxPathwayIDLength  = 64
 	queryCurrentPathway = "_HLS_pathway"
+	// queryVariants has the renditions of the session's variants, separated by commas. A later broadcast may have others.
+	queryVariants = "variants"
 )
 
 // listedPathways name the backup servers of a multivariant playlist, which are those of the time of the join.
@@ -69,16 +72,50 @@ func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *toke
 		if currentPathway == "" || len(currentPathway) > maxPathwayIDLength {
 			currentPathway = initialPathway
 		}
-		manifest := buildSteeringManifest(time.Now(), roster.GetRoster(), signer, path, claims, describeAudience(path.stream, claims.Server), currentPathway)
+		renditions, err := parseVariants(request.URL.Query().Get(queryVariants))
+		if err != nil {
+			api.WriteError(writer, err)
+			return
+		}
+		audience := describeAudience(path.stream, claims.Server)
+		for _, rendition := range renditions {
+			if audience.GroupCount == 0 && rendition != "" { // The highest rendition with viewers decides.
+				audience = describeAudience(cluster.FormatReplicaKey(path.stream, rendition), claims.Server)
+			}
+		}
+		manifest := buildSteeringManifest(time.Now(), roster.GetRoster(), signer, path, claims, audience, currentPathway, renditions)
 		document, _ := json.Marshal(manifest) // The type has no value that fails.
 		writeDocument(writer, "application/json", document)
 	})
 }
 
+// parseVariants returns one name of "" for a session without renditions.
+func parseVariants(value string) ([]string, error) {
+	renditions := strings.SplitN(value, ",", segment.MaxRenditionCount)
+	for _, name := range renditions {
+		if err := segment.ValidateRenditionName(name); value != "" && err != nil {
+			return nil, api.NewInvalidRequest("%s: %v", queryVariants, err)
+		}
+	}
+	return renditions, nil
+}
+
+// buildSteeringURL returns the steering manifest of a session with the variants of renditions, on the node at baseURL.
+func (p sessionPath) buildSteeringURL(baseURL string, renditions []string) string {
+	query, separator := p.formatQuery(), "?"
+	if query != "" {
+		separator = "&"
+	}
+	if names := strings.Join(renditions, ","); names != "" {
+		query += separator + queryVariants + "=" + url.QueryEscape(names)
+	}
+	return baseURL + p.buildPath(steeringFile) + query
+}
+
 // buildSteeringManifest ranks currentPathway first, so a player changes servers only on a failure.
 // A backup has no slot for the viewer; it admits, redirects or refuses the viewer on arrival.
 func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.Signer, path sessionPath, claims token.Claims,
-	audience placement.StandbyAudience, currentPathway string,
+	audience placement.StandbyAudience, currentPathway string, renditions []string,
 ) steeringManifest {
 	period := now.Truncate(pathwayPeriod)
 	claims = extendClaims(now, claims)
@@ -86,12 +123,16 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 	regions := append([]string{path.region}, roster.ListNearestRegions(path.region)...)
 	if directories := delivery.SelectMembers(roster, cluster.RoleDirectory, regions, claims, 1); len(directories) > 0 {
 		path.token = signer.SignToken(claims)
-		manifest.ReloadURI = directories[0].PublicURL + path.buildPath(steeringFile) + path.formatQuery()
+		manifest.ReloadURI = path.buildSteeringURL(directories[0].PublicURL, renditions)
 	}
 
 	for _, backup := range audience.SelectStandbys(roster, path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1) {
 		clone := pathwayClone{BaseID: initialPathway, ID: fmt.Sprintf("%x-%d", xxh3.HashString(string(backup.ID)), period.Unix())}
-		clone.URIReplacement.PerVariantURIs = map[string]string{variantID: buildBackupURL(signer, path, claims, backup)}
+		clone.URIReplacement.PerVariantURIs = make(map[string]string)
+		server := newBackupPathway(signer, path, claims, backup)
+		for _, rendition := range renditions {
+			clone.URIReplacement.PerVariantURIs[formatVariantID(rendition)] = server.path.buildPlaylistURL(server.baseURL, rendition)
+		}
 		if backupURL, err := url.Parse(backup.PublicURL); err == nil { // Each node validates its own.
 			clone.URIReplacement.Host = strings.TrimSuffix(backupURL.Host, ":"+backupURL.Port())
 		}
@@ -100,9 +141,9 @@ func buildSteeringManifest(now time.Time, roster *cluster.Roster, signer *token.
 			manifest.PathwayPriority = append(manifest.PathwayPriority, clone.ID)
 		}
 	}
-	for _, pathway := range listedPathways { // A player ignores those that it does not know.
-		if pathway != currentPathway {
-			manifest.PathwayPriority = append(manifest.PathwayPriority, pathway)
+	for _, id := range listedPathways { // A player ignores those that it does not know.
+		if id != currentPathway {
+			manifest.PathwayPriority = append(manifest.PathwayPriority, id)
 		}
 	}
 	return manifest
@@ -116,23 +157,29 @@ func extendClaims(now time.Time, claims token.Claims) token.Claims {
 	return claims
 }
 
-// buildBackupURL returns the media playlist with which backup continues the session of path.
-func buildBackupURL(signer *token.Signer, path sessionPath, claims token.Claims, backup cluster.Member) string {
-	claims.Server = backup.ID
-	path.token = signer.SignToken(claims)
-	return backup.PublicURL + path.buildPath(playlistFile) + path.formatQuery()
+// pathway is a session on one server.
+type pathway struct {
+	baseURL string
+	path    sessionPath
 }
 
-// selectBackupVariants returns the URLs of listedPathways for a script in a browser, because Shaka Player ignores
+// newBackupPathway returns the pathway on which backup continues the session of path.
+func newBackupPathway(signer *token.Signer, path sessionPath, claims token.Claims, backup cluster.Member) pathway {
+	claims.Server = backup.ID
+	path.token = signer.SignToken(claims)
+	return pathway{backup.PublicURL, path}
+}
+
+// selectBackupPathways returns listedPathways for a script in a browser, because Shaka Player ignores
 // pathway clones. Other players get none: ffmpeg would download from every variant.
-func (s *Service) selectBackupVariants(request *http.Request, path sessionPath, claims token.Claims) (urls []string) {
+func (s *Service) selectBackupPathways(request *http.Request, path sessionPath, claims token.Claims) (pathways []pathway) {
 	if !strings.HasPrefix(request.UserAgent(), "Mozilla/") || request.Header.Get("Range") != "" {
 		return nil
 	}
-	audience, claims := s.describeAudience(path.stream, claims.Server), extendClaims(time.Now(), claims)
+	audience, claims := s.describeAudience(path.key, claims.Server), extendClaims(time.Now(), claims)
 	backups := audience.SelectStandbys(s.options.Roster.GetRoster(), path.region, audience.GetGroup(claims.ViewerID), localBackupCount, 1)
 	for _, backup := range backups[:min(len(backups), len(listedPathways))] {
-		urls = append(urls, buildBackupURL(s.options.Signer, path, claims, backup))
+		pathways = append(pathways, newBackupPathway(s.options.Signer, path, claims, backup))
 	}
-	return urls
+	return pathways
 }

@@ -59,7 +59,7 @@ func (p sessionPath) computeTargetDuration(newest *segment.Info) time.Duration {
 func (c *catalog) getTargetDuration(path sessionPath) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if index := c.indexes[path.stream]; index != nil && index.newest != nil {
+	if index := c.findIndex(path); index != nil && index.newest != nil {
 		return path.computeTargetDuration(&index.newest.Info)
 	}
 	return path.targetDuration

@@ -93,7 +93,7 @@ func TestRewindSessionKeepsItsTargetDurationOnABackupPathway(t *testing.T) {
 					steeringURL = manifest.ReloadURI
 				}
 				saveSegments(200, 2*time.Second)
-				expectTargetDuration(backup, manifest.PathwayClones[0].URIReplacement.PerVariantURIs[variantID])
+				expectTargetDuration(backup, manifest.PathwayClones[0].URIReplacement.PerVariantURIs["source"])
 				first.service.catalog.removeIdleState(time.Now())
 				expectTargetDuration(first, playlistURL)
 			})

@@ -113,8 +113,9 @@ func (x *Batch) GetReplacesAnchor() bool {
 }
 
 type Control struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A replica key, as in every message.
+	Stream string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Control_SubscribeAfter
@@ -812,9 +813,12 @@ type Route struct {
 	BitrateBps int64                  `protobuf:"varint,4,opt,name=bitrate_bps,json=bitrateBps,proto3" json:"bitrate_bps,omitempty"`
 	Live       bool                   `protobuf:"varint,5,opt,name=live,proto3" json:"live,omitempty"`
 	// The sender's source, that server's source, and so on.
-	Ancestors     []string `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ancestors []string `protobuf:"bytes,6,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// Both are in the form of segment.Renditions.String. The second is Snapshot.MeasuredRenditions.
+	Renditions         string `protobuf:"bytes,7,opt,name=renditions,proto3" json:"renditions,omitempty"`
+	MeasuredRenditions string `protobuf:"bytes,8,opt,name=measured_renditions,json=measuredRenditions,proto3" json:"measured_renditions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -889,6 +893,20 @@ func (x *Route) GetAncestors() []string {
 	return nil
 }
 
+func (x *Route) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
+}
+
+func (x *Route) GetMeasuredRenditions() string {
+	if x != nil {
+		return x.MeasuredRenditions
+	}
+	return ""
+}
+
 // Segment is the header of every message of the segment protocol, and the body is its payload.
 // A header without a stream only opens or warms the connection.
 type Segment struct {
@@ -912,6 +930,10 @@ type Segment struct {
 	Parts            []*Part `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
 	OmittedPartCount uint32  `protobuf:"varint,14,opt,name=omitted_part_count,json=omittedPartCount,proto3" json:"omitted_part_count,omitempty"`
 	Checksum         uint32  `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Renditions       string  `protobuf:"bytes,16,opt,name=renditions,proto3" json:"renditions,omitempty"`
+	RenditionIndex   uint32  `protobuf:"varint,17,opt,name=rendition_index,json=renditionIndex,proto3" json:"rendition_index,omitempty"`
+	IsGap            bool    `protobuf:"varint,18,opt,name=is_gap,json=isGap,proto3" json:"is_gap,omitempty"`
+	FollowsGap       bool    `protobuf:"varint,19,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1049,6 +1071,34 @@ func (x *Segment) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Segment) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
+}
+
+func (x *Segment) GetRenditionIndex() uint32 {
+	if x != nil {
+		return x.RenditionIndex
+	}
+	return 0
+}
+
+func (x *Segment) GetIsGap() bool {
+	if x != nil {
+		return x.IsGap
+	}
+	return false
+}
+
+func (x *Segment) GetFollowsGap() bool {
+	if x != nil {
+		return x.FollowsGap
+	}
+	return false
 }
 
 // Part is segment.PartInfo.
@@ -1204,7 +1254,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x19\n" +
 	"\bvalid_at\x18\x03 \x01(\x12R\avalidAt\x12\x19\n" +
 	"\bis_final\x18\n" +
-	" \x01(\bR\aisFinal\"\x9e\x01\n" +
+	" \x01(\bR\aisFinal\"\xef\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1212,7 +1262,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vbitrate_bps\x18\x04 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x1c\n" +
-	"\tancestors\x18\x06 \x03(\tR\tancestors\"\xc7\x04\n" +
+	"\tancestors\x18\x06 \x03(\tR\tancestors\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\a \x01(\tR\n" +
+	"renditions\x12/\n" +
+	"\x13measured_renditions\x18\b \x01(\tR\x12measuredRenditions\"\xc8\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1229,7 +1283,14 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04part\x18\f \x01(\v2\x15.bitlark.replica.PartR\x04part\x12+\n" +
 	"\x05parts\x18\r \x03(\v2\x15.bitlark.replica.PartR\x05parts\x12,\n" +
 	"\x12omitted_part_count\x18\x0e \x01(\rR\x10omittedPartCount\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd9\x01\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x10 \x01(\tR\n" +
+	"renditions\x12'\n" +
+	"\x0frendition_index\x18\x11 \x01(\rR\x0erenditionIndex\x12\x15\n" +
+	"\x06is_gap\x18\x12 \x01(\bR\x05isGap\x12\x1f\n" +
+	"\vfollows_gap\x18\x13 \x01(\bR\n" +
+	"followsGap\"\xd9\x01\n" +
 	"\x04Part\x12\x1c\n" +
 	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x121\n" +

@@ -117,7 +117,8 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
 	}
 	a.fallbackCount.Inc()
-	record, readError := a.options.Metadata.GetStream(ctx, stream)
+	streamName, _ := cluster.SplitReplicaKey(stream)
+	record, readError := a.options.Metadata.GetStream(ctx, streamName)
 	if readError != nil {
 		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", stream, errors.Join(err, readError))
 	}

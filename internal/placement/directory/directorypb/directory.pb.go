@@ -338,13 +338,15 @@ func (x *ReplicaReport) GetStartedAtMillis() int64 {
 }
 
 type StreamLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Backup        string                 `protobuf:"bytes,4,opt,name=backup,proto3" json:"backup,omitempty"`
-	BitrateBps    int64                  `protobuf:"varint,5,opt,name=bitrate_bps,json=bitrateBps,proto3" json:"bitrate_bps,omitempty"`
-	Live          bool                   `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Stream     string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner      string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Backup     string                 `protobuf:"bytes,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	BitrateBps int64                  `protobuf:"varint,5,opt,name=bitrate_bps,json=bitrateBps,proto3" json:"bitrate_bps,omitempty"`
+	Live       bool                   `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
+	// In the form of segment.Renditions.String.
+	Renditions    string `protobuf:"bytes,7,opt,name=renditions,proto3" json:"renditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *StreamLocation) GetLive() bool {
 		return x.Live
 	}
 	return false
+}
+
+func (x *StreamLocation) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
 }
 
 type Command struct {
@@ -1534,7 +1543,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04late\x18\t \x01(\bR\x04late\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12*\n" +
-	"\x11started_at_millis\x18\v \x01(\x03R\x0fstartedAtMillis\"\xa1\x01\n" +
+	"\x11started_at_millis\x18\v \x01(\x03R\x0fstartedAtMillis\"\xc1\x01\n" +
 	"\x0eStreamLocation\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1542,7 +1551,10 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06backup\x18\x04 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vbitrate_bps\x18\x05 \x01(\x03R\n" +
 	"bitrateBps\x12\x12\n" +
-	"\x04live\x18\x06 \x01(\bR\x04live\"\xb9\x03\n" +
+	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\a \x01(\tR\n" +
+	"renditions\"\xb9\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +

@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/backbone"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // ConvertIDs converts between node IDs and their protobuf representation.
@@ -27,11 +28,13 @@ func EncodeLocation(location cluster.StreamLocation) *directorypb.StreamLocation
 		Backup:     string(location.Backup),
 		BitrateBps: location.BitrateBps,
 		Live:       location.Live,
+		Renditions: location.Renditions.String(),
 	}
 }
 
 // DecodeLocation returns the zero value for a nil message.
 func DecodeLocation(message *directorypb.StreamLocation) cluster.StreamLocation {
+	renditions, _ := segment.ParseRenditions(message.GetRenditions()) // The sender has validated the list.
 	return cluster.StreamLocation{
 		Stream:     message.GetStream(),
 		Epoch:      message.GetEpoch(),
@@ -39,6 +42,7 @@ func DecodeLocation(message *directorypb.StreamLocation) cluster.StreamLocation 
 		Backup:     cluster.NodeID(message.GetBackup()),
 		BitrateBps: message.GetBitrateBps(),
 		Live:       message.GetLive(),
+		Renditions: renditions,
 	}
 }
 

@@ -1,0 +1,12 @@
+package media
+
+import (
+	"strings"
+
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// Describe returns f as a rendition without a name and a bitrate.
+func (f Format) Describe() segment.Rendition {
+	return segment.Rendition{Codecs: strings.Join(f.Codecs, ","), Width: f.Width, Height: f.Height}
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// A replica whose key names a rendition is superseded once a new broadcast lacks that rendition, or has it as its default.
+// It then has no source and is not reported, and its viewers continue on the replica of the default rendition.
+
+func (r *Replica) isSuperseded() bool { return r.selector != "" && r.location.Stream != r.key }
+
+// GetKey returns the replica's key. It takes no lock.
+func (r *Replica) GetKey() string { return r.key }
+
+// ResolveKey returns the replica key for a reader of stream with selector, by the newest location that this server has.
+// Without any, the key has selector, and a directory node resolves it.
+func (h *Hub) ResolveKey(stream, selector string) string {
+	if selector == "" {
+		return stream
+	}
+	key := cluster.FormatReplicaKey(stream, selector)
+	var newest cluster.StreamLocation
+	for _, candidate := range [...]string{stream, key} {
+		if value, found := h.replicas.Load(candidate); found {
+			if location := value.(*Replica).GetSnapshot().Location; location.Stream != "" && location.Epoch >= newest.Epoch {
+				newest = location
+			}
+		}
+	}
+	return cmp.Or(newest.SelectRendition(selector).Stream, key)
+}
+
+// AcquireRendition is AcquireReplica for the rendition of stream that selector resolves to.
+func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*Replica, error) {
+	guessed, err := h.AcquireReplica(ctx, h.ResolveKey(stream, selector))
+	if err != nil || selector == "" {
+		return guessed, err
+	}
+	key := guessed.GetSnapshot().Location.SelectRendition(selector).Stream
+	if key == guessed.key {
+		return guessed, nil
+	}
+	defer guessed.ReleaseReference()
+	return h.AcquireReplica(ctx, key)
+}
+
+// FetchRendition is FetchSegment for a reader with selector. In an earlier broadcast that may select another rendition than r has.
+func (r *Replica) FetchRendition(ctx context.Context, selector string, number uint64) (*segment.Segment, error) {
+	fetched, err := r.FetchSegment(ctx, number)
+	if err != nil || fetched.IsSelectedBy(selector) {
+		return fetched, err
+	}
+	return r.hub.options.Window.ReadSegment(ctx, cluster.FormatReplicaKey(r.stream, selector), number)
+}
+
+// updateStreamReplicas calls update for the replica of each rendition of stream, with its lock held.
+func (h *Hub) updateStreamReplicas(stream string, update func(r *Replica)) {
+	h.updateReplica(stream, update)
+	for _, value := range h.namedReplicas.Range {
+		if r := value.(*Replica); r.stream == stream {
+			r.applyUpdate(update)
+		}
+	}
+}
+
+// lockOrigin returns the replica of rendition with its lock held. It makes this server an origin, unless a newer epoch is known.
+func (h *Hub) lockOrigin(location cluster.StreamLocation, rendition segment.RenditionRef) (*Replica, time.Time) {
+	key := location.Stream
+	if rendition.RenditionIndex > 0 {
+		key = cluster.FormatReplicaKey(key, rendition.GetRenditionName())
+	}
+	r, now := h.lockReplica(key), time.Now()
+	if previous := r.location.Renditions; r.selector == "" && !previous.IsZero() && previous != location.Renditions {
+		r.mu.Unlock() // Nothing else tells the replica of a rendition that a new broadcast lacks.
+		h.updateStreamReplicas(key, func(r *Replica) { r.learnLocation(location, now) })
+		r = h.lockReplica(key)
+	}
+	r.becomeOrigin(location, now)
+	return r, now
+}
+
+// measureRendition records the format and the peak bitrate of saved in the replica of the default rendition, so
+// that a server can describe every rendition without a copy of it. It takes the lock itself.
+func (h *Hub) measureRendition(location cluster.StreamLocation, saved *segment.Segment) {
+	index, found := location.Renditions.FindIndex(saved.GetRenditionName())
+	if !found || saved.IsGap || h.options.InspectFormat == nil {
+		return
+	}
+	inspected := h.options.InspectFormat(saved.Body)
+	r, now := h.lockOrigin(location, segment.RenditionRef{})
+	defer r.mu.Unlock()
+	elements := location.Renditions.ListRenditions()
+	for other, declared := range elements {
+		if earlier, found := r.measured.FindIndex(declared.Name); found && other != index {
+			elements[other] = r.measured.GetRendition(earlier)
+		}
+	}
+	elements[index] = elements[index].WithFormat(inspected)
+	elements[index].BitrateBps = cmp.Or(saved.PeakBitrateBps, elements[index].BitrateBps)
+	if list, err := segment.NewRenditions(elements); err == nil { // A body can state any resolution.
+		r.setMeasuredRenditions(list, now)
+	}
+}
+
+func (r *Replica) setMeasuredRenditions(measured segment.Renditions, now time.Time) {
+	if measured != r.measured {
+		r.measured = measured
+		r.publishSnapshot(false)
+		r.sendStatus(now, true, false)
+	}
+}
