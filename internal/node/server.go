@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
+	"bitlark.example/bitlark/internal/playback/clip"
 	"bitlark.example/bitlark/internal/playback/hls"
 	"bitlark.example/bitlark/internal/playback/web"
 	"bitlark.example/bitlark/internal/replica"
@@ -161,6 +162,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	directoryAgent.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, s.self, s.metadata)
 	s.ingest.RegisterRoutes(mux)
+	clip.RegisterRoutes(mux, s.ingest)
 	native.RegisterRoutes(mux, native.Options{
 		Publisher: s.ingest, Keys: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads,
 	})

@@ -21,14 +21,16 @@ var errFetchEvicted = errors.New("another fetch has taken the memory of the resp
 func (s *Service) RegisterRoutes(mux *access.Mux) {
 	for _, route := range []string{api.RouteSegment, api.RoutePart} {
 		mux.HandleFunc(route, access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
-			if err := s.serveSegment(writer, request); err != nil {
+			if err := s.ServeSegment(writer, request, nil); err != nil {
 				api.WriteError(writer, err)
 			}
 		})
 	}
 }
 
-func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request) error {
+// ServeSegment answers a window fetch for the {stream} and {number} of request. selectBody, unless nil, returns the
+// part of the body to send. It returns an error only if it has written nothing.
+func (s *Service) ServeSegment(writer http.ResponseWriter, request *http.Request, selectBody func(*segment.Segment) ([]byte, error)) error {
 	api.SetPlaybackHeaders(writer.Header())
 	stream, err := api.GetStreamName(request)
 	if err != nil {
@@ -58,6 +60,13 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 	}, func(retained context.Context, saved *segment.Segment) error {
 		finishSearch()
 		s.requestLease(ctx, stream)
+		if selectBody != nil {
+			body, err := selectBody(saved)
+			if err != nil {
+				return err
+			}
+			saved = &segment.Segment{Info: saved.Info, Body: body}
+		}
 		defer context.AfterFunc(retained, func() { httpserver.AbortRequest(request.Context()) })()
 		return s.writeSegment(retained, writer, request, saved, deadline)
 	})
@@ -75,7 +84,9 @@ func (s *Service) serveSegment(writer http.ResponseWriter, request *http.Request
 func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
 	header := writer.Header()
 	if request.PathValue("part") == "" {
-		api.SetSegmentHeaders(header, saved.Info)
+		if api.SetSegmentHeaders(header, saved.Info); len(saved.Body) != saved.Size {
+			header.Del(api.HeaderDigest)
+		}
 	} else {
 		api.SetPartHeaders(header, saved.Info, saved.Parts[0])
 	}

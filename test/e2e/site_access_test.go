@@ -59,7 +59,7 @@ func TestEveryPlaybackRouteRefusesAPrivateOrTakenDownStream(t *testing.T) {
 		session := strings.Split(openMediaPlaylist(t, baseURL+"/hls/chess/rewind.m3u8"), "/")
 		for _, pattern := range listPlaybackRoutes(t) {
 			for _, file := range []string{"media.m3u8", "2.ts", "2.0.ts"} {
-				url := baseURL + strings.NewReplacer("GET ", "", "{stream}", "chess", "{number}", "2", "{part}", "0", "{segment}", "2.ts",
+				url := baseURL + strings.NewReplacer("GET ", "", "{stream}", "chess", "{number}", "2", "{part}", "0", "{name}", "segment.ts",
 					"{token}", session[6], "{first}", "0", "{region}", session[8], "{file}", file).Replace(pattern) + "?start=2020-01-01T00:00:00Z"
 				if !slices.Contains(urls, url) {
 					waitForSuccess(t, url)

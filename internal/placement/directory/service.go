@@ -138,8 +138,9 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 	mux.HandleFunc(api.RouteHLSRewind, access.ClassViewer, s.handleHLSLookup)
 	mux.HandleFunc(api.RouteHLSSession, access.ClassViewer, s.handleLookup)
 	mux.HandleFunc(api.RouteLeave, access.ClassSlotOwner, s.forwarder.handlePlayback)
-	mux.HandleFunc(api.RouteSegment, access.ClassViewer, s.forwarder.handlePlayback)
-	mux.HandleFunc(api.RoutePart, access.ClassViewer, s.forwarder.handlePlayback)
+	for _, route := range []string{api.RouteSegment, api.RoutePart, api.RouteListSegments, api.RouteClip, api.RouteClipFile} {
+		mux.HandleFunc(route, access.ClassViewer, s.forwarder.handlePlayback)
+	}
 	mux.HandleFunc(api.RouteUpload, access.ClassPublisher, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteUploadPart, access.ClassPublisher, s.forwarder.handleUpload)
 	mux.HandleFunc(api.RouteOpenBroadcast, access.ClassPublisher, s.forwarder.handleUpload)

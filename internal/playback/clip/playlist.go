@@ -1,0 +1,99 @@
+package clip
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media/vod"
+)
+
+func (s *service) servePlaylist(writer http.ResponseWriter, request *http.Request) error {
+	query := request.URL.Query()
+	start, end, err := parseRange(query)
+	if err != nil {
+		return err
+	}
+	listing, err := s.listWindow(request)
+	if err != nil {
+		return err
+	}
+	var firstNumber uint64 // A player needs time to fetch the oldest segment before it expires.
+	if count := len(listing.Segments); count > 0 {
+		firstNumber = listing.Segments[count-1].WindowStart
+	}
+	selected, err := describeWindow(listing, firstNumber).SelectRange(start, end)
+	if err != nil {
+		return err
+	}
+	name := query.Get(api.QueryRendition)
+	if name != "" && !slices.ContainsFunc(selected, func(listed api.WindowSegment) bool { return listed.Rendition == name }) {
+		return api.NewProblem(http.StatusNotFound, api.ProblemRenditionUnknown, "rendition is %q, which no broadcast of that time has", name)
+	}
+	playlist := vod.FormatPlaylist(buildEntries(selectLastContainer(selected), query.Get(api.QuerySignature)))
+	header := writer.Header()
+	header.Set("Content-Type", vod.ContentType)
+	header.Set("Content-Length", strconv.Itoa(len(playlist)))
+	header.Set("Cache-Control", "no-store")
+	_, _ = writer.Write(playlist) // An error means that the player has left.
+	return nil
+}
+
+// parseRange returns a zero end if query has none.
+func parseRange(query url.Values) (start, end time.Time, err error) {
+	if start, err = parseTime(query, api.QueryStart); err != nil || !query.Has(api.QueryEnd) {
+		return start, end, err
+	}
+	if end, err = parseTime(query, api.QueryEnd); err == nil && !end.After(start) {
+		err = api.NewInvalidRequest("end is %q, expected a time after start %q", query.Get(api.QueryEnd), query.Get(api.QueryStart))
+	}
+	return start, end, err
+}
+
+// parseTime also accepts the plus sign of an offset unescaped, which a query decodes as a space.
+func parseTime(query url.Values, name string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(query.Get(name), " ", "+")))
+	if err != nil {
+		return parsed, api.NewInvalidRequest("%s is %.80q, expected a time in RFC 3339 such as 2027-01-09T20:16:27.424Z", name, query.Get(name))
+	}
+	return parsed, nil
+}
+
+// selectLastContainer omits the segments before the last change of container, because no tag ends EXT-X-MAP.
+func selectLastContainer(segments []api.WindowSegment) []api.WindowSegment {
+	first := len(segments) - 1
+	for first > 0 && vod.IsMP4(segments[first-1].ContentType) == vod.IsMP4(segments[first].ContentType) {
+		first--
+	}
+	return segments[first:]
+}
+
+// buildEntries copies signature to each URI, because players copy no query to a relative one.
+func buildEntries(segments []api.WindowSegment, signature string) (entries []vod.Entry) {
+	for index, listed := range segments {
+		query := make(url.Values)
+		if signature != "" && len(signature) <= api.MaxSignatureLength {
+			query.Set(api.QuerySignature, signature)
+		}
+		if listed.Rendition != "" {
+			query.Set(api.QueryRendition, listed.Rendition)
+		}
+		buildURI := func(name string) string {
+			return (&url.URL{Path: fmt.Sprintf("clip/%d/%s", listed.Number, name), RawQuery: query.Encode()}).String()
+		}
+		entry := vod.Entry{
+			URI: buildURI(segmentStem + vod.GetExtension(listed.ContentType)), ProgramTime: listed.ProgramTime, Duration: listed.GetDuration(),
+			Discontinuity: index == 0 || listed.Discontinuity || listed.PreviousNumber != segments[index-1].Number,
+		}
+		if entry.Discontinuity && vod.IsMP4(listed.ContentType) {
+			entry.MapURI = buildURI(initializationName)
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}

@@ -1,0 +1,136 @@
+package clip
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// Names of api.RouteClipFile.
+const (
+	initializationName = "init.mp4"
+	segmentStem        = "segment"
+)
+
+// minListDuration limits the listings that one server asks of a stream's holders. Each takes the lock of their saves.
+const minListDuration = 50 * time.Millisecond
+
+// Window reads what the holders of a stream have saved.
+type Window interface {
+	// ListPlayableWindow omits what is taken down. It has its own timeout, and returns cluster.ErrStreamUnknown without a window.
+	ListPlayableWindow(ctx context.Context, stream, selector string) (segment.Listing, error)
+	// ServeSegment answers a window fetch with the result of selectBody. It returns an error only if it has written nothing.
+	ServeSegment(writer http.ResponseWriter, request *http.Request, selectBody func(*segment.Segment) ([]byte, error)) error
+}
+
+type service struct {
+	window   Window
+	listings singleflight.Group
+}
+
+// RegisterRoutes adds the routes of a server to mux.
+func RegisterRoutes(mux *access.Mux, window Window) {
+	s := &service{window: window}
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
+		api.RouteListSegments: s.serveListing, api.RouteClip: s.servePlaylist, api.RouteClipFile: s.serveFile,
+	} {
+		mux.HandleFunc(pattern, access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
+			api.SetPlaybackHeaders(writer.Header())
+			if err := serve(writer, request); err != nil {
+				api.WriteError(writer, err)
+			}
+		})
+	}
+}
+
+func (s *service) serveListing(writer http.ResponseWriter, request *http.Request) error {
+	listing, err := s.listWindow(request)
+	if err == nil {
+		api.WriteDocument(writer, http.StatusOK, describeWindow(listing, 0))
+	}
+	return err
+}
+
+// listWindow returns a listing that has begun after the call. Concurrent requests share it.
+func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
+	type datedListing struct {
+		segment.Listing
+		startedAt time.Time
+	}
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return segment.Listing{}, err
+	}
+	selector, err := api.GetRenditionName(request)
+	if err != nil {
+		return segment.Listing{}, err
+	}
+	for calledAt := time.Now(); ; {
+		shared, err, _ := s.listings.Do(stream+"/"+selector, func() (any, error) {
+			startedAt := time.Now()
+			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(request.Context()), stream, selector)
+			time.Sleep(time.Until(startedAt.Add(minListDuration)))
+			return datedListing{listing, startedAt}, err
+		})
+		switch result := shared.(datedListing); {
+		case err != nil && !errors.Is(err, cluster.ErrStreamUnknown):
+			return segment.Listing{}, err
+		case result.startedAt.Before(calledAt):
+		case err != nil:
+			return segment.Listing{}, api.NewOfflineProblem(stream)
+		default:
+			return result.Listing, nil
+		}
+	}
+}
+
+// describeWindow omits the segments below firstNumber.
+func describeWindow(listing segment.Listing, firstNumber uint64) api.WindowListing {
+	described := api.WindowListing{Segments: make([]api.WindowSegment, 0, len(listing.Segments)), IsComplete: listing.IsComplete}
+	for _, info := range listing.Segments {
+		if info.Number >= firstNumber {
+			described.Segments = append(described.Segments, api.WindowSegment{
+				Number: info.Number, PreviousNumber: info.PreviousNumber, ProgramTime: time.Unix(0, info.ProgramTimeNanos).UTC(), DurationSeconds: info.Duration.Seconds(),
+				Discontinuity: info.Discontinuity || info.FollowsGap, ContentType: info.ContentType, Size: info.Size, Rendition: info.GetRenditionName(), IsGap: info.IsGap,
+			})
+		}
+	}
+	return described
+}
+
+func (s *service) serveFile(writer http.ResponseWriter, request *http.Request) error {
+	switch name := request.PathValue("name"); name {
+	case segmentStem + ".ts":
+		return s.window.ServeSegment(writer, request, nil)
+	case segmentStem + ".m4s":
+		return s.window.ServeSegment(writer, request, selectFragments)
+	case initializationName:
+		return s.window.ServeSegment(writer, request, selectInitialization)
+	default:
+		return api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "a clip has no file %.80q", name)
+	}
+}
+
+// selectFragments keeps the initialization section at a discontinuity, because VLC ignores a second EXT-X-MAP.
+func selectFragments(saved *segment.Segment) ([]byte, error) {
+	if _, fragments, isMP4 := media.SplitMP4(saved.Body); isMP4 && (!saved.Discontinuity || saved.DiscontinuityCount == 0) {
+		return fragments, nil
+	}
+	return saved.Body, nil
+}
+
+func selectInitialization(saved *segment.Segment) ([]byte, error) {
+	if initialization, _, _ := media.SplitMP4(saved.Body); len(initialization) > 0 {
+		return initialization, nil
+	}
+	return nil, api.NewProblem(http.StatusNotFound, api.ProblemNotFound, "segment %d does not start with an MP4 initialization section", saved.Number)
+}
