@@ -92,7 +92,7 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 // openPoll leaves the Session open only if it returns nil.
 func (p *poll) openPoll(request *http.Request) error {
 	if p.isSwitch() {
-		p.after, p.parts.offset, p.resumeOffset = 0, 0, 0 // The number belongs to the previous stream.
+		p.after, p.parts.offset = 0, 0 // The number belongs to the previous stream.
 	}
 	// Without chunks, as over HTTP/1.0, an aborted body would look complete.
 	p.streamed.isRefused = request.Method != http.MethodGet || !request.ProtoAtLeast(1, 1)
@@ -226,9 +226,12 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 // leaves no slot here, and takes none from another server. sentNumber is 0 for a 204.
 func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
 	next := p.SessionRequest
-	next.resumeOffset, next.Rendition = 0, p.getSelector()
+	next.Rendition = p.getSelector()
 	if next.Token, next.Hops = p.SignToken(), 0; sentNumber != 0 {
-		next.after, next.parts.offset = sentNumber, 0
+		next.after = sentNumber
+	}
+	if sentNumber != 0 || !next.parts.isEnabled {
+		next.parts.offset = 0
 	}
 	link := next.appendURL(append(make([]byte, 0, 256), '<'), p.service.options.Self.PublicURL)
 	p.linkValue[0] = string(append(link, `>; rel="next"`...))

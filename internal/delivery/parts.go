@@ -21,7 +21,7 @@ import (
 // partsQuery is api.QueryParts and api.QueryOffset.
 type partsQuery struct {
 	isEnabled bool
-	// mayEndEarly is true if the request has an offset.
+	// mayEndEarly is true if the request has both parameters.
 	mayEndEarly bool
 	offset      int
 }

@@ -40,8 +40,6 @@ type SessionRequest struct {
 	// maxStale is api.QueryMaxStale, limited to timeouts.MaxFirstProofAge. It is 0 for an exact join.
 	maxStale time.Duration
 	parts    partsQuery
-	// resumeOffset is api.QueryOffset without api.QueryParts.
-	resumeOffset int
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
@@ -66,9 +64,7 @@ func parseLiveQuery(request *http.Request) (query SessionRequest, err error) {
 		}
 	}
 	query.FollowsStale = query.FollowsStale && query.Hops > 0
-	if !query.parts.isEnabled {
-		query.parts, query.resumeOffset = partsQuery{}, query.parts.offset
-	}
+	query.parts.mayEndEarly = query.parts.mayEndEarly && query.parts.isEnabled
 	return query, nil
 }
 
@@ -154,8 +150,8 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	if q.parts.isEnabled {
 		appendParameter(api.QueryParts, "1")
 	}
-	if q.parts.mayEndEarly || q.resumeOffset > 0 {
-		appendParameter(api.QueryOffset, strconv.Itoa(q.parts.offset+q.resumeOffset))
+	if q.parts.mayEndEarly || q.parts.offset > 0 {
+		appendParameter(api.QueryOffset, strconv.Itoa(q.parts.offset))
 	}
 	if q.Region != "" {
 		appendParameter(api.QueryRegion, url.QueryEscape(q.Region))

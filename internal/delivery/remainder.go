@@ -7,10 +7,10 @@ import (
 
 // getOmittedBytes returns how much of candidate the viewer has from a broken response. A number has one content, so any server can send the rest.
 func (p *poll) getOmittedBytes(candidate *segment.Segment) int {
-	if p.after == 0 || candidate.Number != p.after+1 || p.resumeOffset >= len(candidate.Body) {
+	if p.parts.isEnabled || p.after == 0 || candidate.Number != p.after+1 || p.parts.offset >= len(candidate.Body) {
 		return 0
 	}
-	return p.resumeOffset
+	return p.parts.offset
 }
 
 // describeRemainder is describeSegment for the bytes that the viewer lacks.

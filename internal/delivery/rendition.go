@@ -87,7 +87,7 @@ func (s *Session) followRendition(ctx context.Context) error {
 		return ErrRiseDenied
 	}
 	_, selector := cluster.SplitReplicaKey(current.GetKey())
-	s.servedRendition, s.parts.offset, s.resumeOffset = cmp.Or(selector, location.Renditions.GetRendition(0).Name), 0, 0
+	s.servedRendition, s.parts.offset = cmp.Or(selector, location.Renditions.GetRendition(0).Name), 0
 	return nil
 }
 
