@@ -41,7 +41,7 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 	}
 	target := v.slotURL
 	// The Link of a response that has ended early would skip the rest of its segment. One from before SetSignature has the earlier signature.
-	if !step.IsPoll || v.getOffset() > 0 || !strings.Contains(target.RawQuery, v.options.Signature) {
+	if !step.IsPoll || v.rendition.isPending || v.getOffset() > 0 || !strings.Contains(target.RawQuery, v.options.Signature) {
 		target = v.buildLiveURL(step, &v.options)
 	}
 	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)
@@ -180,6 +180,8 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 	case isEndStatus(problem.Status) && v.raid.target != "": // The raid starts early.
 		v.raid.isDue = true
 		v.interruptRound()
+	case problem.Type == api.ProblemRenditionUnknown:
+		return v.endSession(now, fmt.Errorf("%w: %w", ErrRenditionUnknown, err))
 	case problem.Status == http.StatusNotFound:
 		return v.endSession(now, fmt.Errorf("%w: %w", ErrStreamOffline, err))
 	case problem.Status == http.StatusGone:

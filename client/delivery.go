@@ -39,7 +39,11 @@ func (g Gap) CountSegments() uint64 {
 type Delivery struct {
 	Stream string
 	Number uint64
-	Gap    Gap
+	// Rendition names the rendition of Body among Renditions, whose first is the default. Both are empty if the broadcast declares
+	// none. Renditions is read-only.
+	Rendition  string
+	Renditions []Rendition
+	Gap        Gap
 	// Discontinuity is true if Body does not continue the previous delivery.
 	Discontinuity bool
 	// Server is the ID of the server that sent the segment.
@@ -55,6 +59,7 @@ type Delivery struct {
 func parseDeliveryHeaders(header http.Header) (Delivery, error) {
 	delivery := Delivery{
 		Discontinuity: getHeader(header, api.HeaderDiscontinuity) == "1",
+		Rendition:     getHeader(header, api.HeaderRendition),
 		Server:        getHeader(header, api.HeaderServer),
 		ContentType:   getHeader(header, "Content-Type"),
 	}
@@ -72,7 +77,7 @@ func readDelivery(response *http.Response, prefix []byte, body *bodyReader) (Del
 	if err != nil {
 		return Delivery{}, err
 	}
-	body.number = delivery.Number
+	body.number, body.rendition = delivery.Number, delivery.Rendition
 	if delivery.Body, err = readSegmentBody(body, prefix); err != nil {
 		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
 	}

@@ -20,6 +20,7 @@ func (v *Viewer) receiveResponse(current *attempt, response *http.Response) erro
 		if standbys := getHeader(response.Header, api.HeaderStandby); standbys != "" {
 			v.policy.SetStandbys(parseStandbys(standbys))
 		}
+		v.rendition.recordHeaders(link, response.Header)
 		v.bodyDeadline = parseBodyDeadline(now, response.Header)
 		v.policy.SetExpectsParts(now, isStreamed)
 		v.policy.RecordHeaders(now, current.id, v.bodyDeadline)
@@ -70,8 +71,9 @@ type bodyReader struct {
 	// contentLength is -1 if unknown.
 	contentLength int64
 	// segment is the buffer of the segment number, which ends with the content. It is nil if contentLength is unknown.
-	segment []byte
-	number  uint64
+	segment   []byte
+	number    uint64
+	rendition string
 
 	firstReadAt               time.Duration
 	firstByteCount, byteCount int

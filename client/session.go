@@ -31,6 +31,7 @@ type session struct {
 	lastTransfer       api.TransferReport
 	raid               raidState
 	partial            partialSegment
+	rendition          renditionChoice
 }
 
 // continuity decides whether the next delivery is a discontinuity.
@@ -106,7 +107,7 @@ func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 		delivery.Discontinuity = true
 	}
 	s.previousContinuity, s.previousNumber = s.continuity, s.lastNumber
-	delivery.Stream, s.lastNumber = s.stream, delivery.Number
+	delivery.Stream, s.lastNumber, delivery.Renditions = s.stream, delivery.Number, s.rendition.list
 	s.deliveredStream, s.deliveredNumber, s.hasReturned = s.stream, delivery.Number, false
 }
 
@@ -154,12 +155,16 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 		query.Del(api.QueryAfter)
 		query.Del(api.QueryNewest)
 		query.Del(api.QueryOffset)
+		query.Del(api.QueryRendition)
 	}
 	if s.lastNumber != 0 {
 		query.Set(api.QueryAfter, strconv.FormatUint(s.lastNumber, 10))
 		if s.hasReturned {
 			query.Set(api.QueryNewest, "1")
 		}
+	}
+	if selector := s.selectRendition(step.IsPoll); selector != "" {
+		query.Set(api.QueryRendition, selector)
 	}
 	if step.ForbidsRedirect {
 		query.Set(api.QueryHops, strconv.Itoa(api.MaxHops))

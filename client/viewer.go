@@ -40,6 +40,9 @@ type ViewerOptions struct {
 	// other regions. They follow the servers that are drawn from EntryList.
 	DirectoryURLs []string
 	Stream        string
+	// Rendition names the rendition to receive. Default: the highest bitrate. If a join finds no such rendition, ReceiveSegment returns
+	// ErrRenditionUnknown. If a later broadcast or the target of a switch lacks it, the Viewer receives the default one.
+	Rendition string
 	// Region overrides the region that the cluster derives from the viewer's address.
 	Region string
 	// Signature is the signature parameter of a signed playback URL, for a private stream.
@@ -108,6 +111,9 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := validateSelector(options.Rendition); err != nil {
+		return nil, err
+	}
 	closeTransport := func() {}
 	options.Transport = selectTransport(options.Transport)
 	if base, isDefault := options.Transport.(rotatingTransport); isDefault {
@@ -122,13 +128,14 @@ func NewViewer(options ViewerOptions) (*Viewer, error) {
 		options: options, createdAt: time.Now(), timerAt: retry.Never, roundEnded: make(chan struct{}, 1), session: session{position: position{stream: stream}},
 		closeTransport: closeTransport, policy: retry.NewPolicy(candidates, options.StallTimeout, rand.Uint64()),
 	}
+	viewer.rendition.requested = options.Rendition
 	viewer.timer = time.AfterFunc(retry.Never, viewer.handleTimer)
 	viewer.timer.Stop()
 	return viewer, nil
 }
 
 // ReceiveSegment returns the next segment. It follows redirects, waits out refusals and resumes after
-// failures until ctx ends. Its other errors are ErrStreamOffline, ErrBroadcastEnded, ErrClosed
+// failures until ctx ends. Its other errors are ErrStreamOffline, ErrBroadcastEnded, ErrRenditionUnknown, ErrClosed
 // and a *Problem for a request that the cluster rejects as invalid or unauthorized.
 //
 // Once the end of ctx has interrupted a call, later calls leave their request open for the next call, until

@@ -22,8 +22,9 @@ const minPartReadBytes, maxPartReadBytes = 1 << 10, 32 << 10
 
 // PartialDelivery is the next bytes of a segment, for ViewerOptions.OnPart. They may be any share of the parts that were published.
 type PartialDelivery struct {
-	Stream string
-	Number uint64
+	Stream    string
+	Number    uint64
+	Rendition string
 	// Offset is the position of Body in the segment. With 0 a segment begins, even if the previous one was not completed.
 	Offset int
 	// Gap and Discontinuity are those of Delivery. They are set only with Offset 0.
@@ -36,8 +37,9 @@ type PartialDelivery struct {
 
 // partialSegment is the latest segment of which OnPart has got bytes.
 type partialSegment struct {
-	stream string
-	number uint64
+	stream    string
+	number    uint64
+	rendition string
 	// body is what streamed responses have brought, until a Delivery takes it.
 	body []byte
 	// passedBytes is how much of the segment OnPart has got.
@@ -47,15 +49,15 @@ type partialSegment struct {
 }
 
 // selectSegment forgets the bytes of any other segment.
-func (p *partialSegment) selectSegment(stream string, number uint64) {
-	if p.stream != stream || p.number != number {
-		*p = partialSegment{stream: stream, number: number, previousSize: p.previousSize}
+func (p *partialSegment) selectSegment(stream string, described *Delivery) {
+	if p.stream != stream || p.number != described.Number || p.rendition != described.Rendition {
+		*p = partialSegment{stream: stream, number: described.Number, rendition: described.Rendition, previousSize: p.previousSize}
 	}
 }
 
 // passBytes returns the PartialDelivery of the bytes that OnPart has not got yet. prefix is the start of the segment.
 func (p *partialSegment) passBytes(described *Delivery, prefix []byte) PartialDelivery {
-	passed := PartialDelivery{Stream: p.stream, Number: p.number, Offset: p.passedBytes, ContentType: described.ContentType}
+	passed := PartialDelivery{Stream: p.stream, Number: p.number, Rendition: p.rendition, Offset: p.passedBytes, ContentType: described.ContentType}
 	if passed.Body = prefix[min(p.passedBytes, len(prefix)):]; p.passedBytes == 0 {
 		passed.Gap, passed.Discontinuity = described.Gap, described.Discontinuity
 	}
@@ -76,7 +78,7 @@ func (v *Viewer) passRemainder(delivery *Delivery) {
 	if v.options.OnPart == nil || delivery.Stream == "" {
 		return
 	}
-	if v.partial.selectSegment(delivery.Stream, delivery.Number); !bytes.HasPrefix(delivery.Body, v.partial.body) {
+	if v.partial.selectSegment(delivery.Stream, delivery); !bytes.HasPrefix(delivery.Body, v.partial.body) {
 		v.partial.passedBytes = 0
 	}
 	v.partial.body, v.partial.previousSize = nil, len(delivery.Body)
@@ -98,7 +100,7 @@ func (a *attempt) readStreamedBody(response *http.Response) (delivery Delivery, 
 		return Delivery{}, false, err
 	}
 	v.mu.Lock()
-	v.partial.selectSegment(v.stream, delivery.Number)
+	v.partial.selectSegment(v.stream, &delivery)
 	body, expectedSize := v.partial.body, v.partial.previousSize
 	v.lastTransfer = api.TransferReport{} // The time of this body measures the encoder. The server keeps the last report.
 	v.mu.Unlock()

@@ -40,7 +40,7 @@ func (a *attempt) readWholeBody(response *http.Response) (Delivery, error) {
 func (r *bodyReader) keepReceivedBytes() {
 	if v := r.attempt.viewer; v.options.OnPart == nil && isWorthResuming(v.lastTransfer, len(r.segment)) {
 		receivedBytes := len(r.segment) - int(r.contentLength) + r.byteCount
-		v.partial = partialSegment{stream: v.stream, number: r.number, body: r.segment[:receivedBytes]}
+		v.partial = partialSegment{stream: v.stream, number: r.number, rendition: r.rendition, body: r.segment[:receivedBytes]}
 	}
 }
 

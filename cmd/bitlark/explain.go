@@ -47,11 +47,10 @@ func selectRegion(status client.StreamStatus, region string) (client.StreamStatu
 	for _, plan := range status.Regions {
 		names = append(names, plan.Region)
 	}
-	index := slices.Index(names, region)
-	if index < 0 {
+	if names = slices.Compact(names); !slices.Contains(names, region) {
 		return status, fmt.Errorf("--region is %q, expected one of %s", region, strings.Join(names, ", "))
 	}
-	status.Regions, status.UnreachableRegions = status.Regions[index:index+1], nil
+	status.Regions, status.UnreachableRegions = slices.DeleteFunc(status.Regions, func(plan client.RegionPlan) bool { return plan.Region != region }), nil
 	status.Replicas = slices.DeleteFunc(status.Replicas, func(replica client.ReplicaStatus) bool { return replica.Region != region })
 	return status, nil
 }
@@ -65,7 +64,7 @@ func printExplanation(output io.Writer, now time.Time, status client.StreamStatu
 	fmt.Fprintf(table, "%s, epoch %d, owner %s, backup %s\n", state, status.Epoch, status.Owner, status.Backup)
 	fmt.Fprintln(table, "\nREGION\tVIEWERS\tREPLICAS\tTARGET\tA JOIN NOW")
 	for _, plan := range status.Regions {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", plan.Region, plan.ViewerCount, plan.ReplicaCount, plan.ReplicaTarget, describeJoin(status.Live, plan))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", formatWithRendition(plan.Region, plan.Rendition), plan.ViewerCount, plan.ReplicaCount, plan.ReplicaTarget, describeJoin(status.Live, plan))
 	}
 	if len(status.Replicas) > 0 {
 		fmt.Fprintln(table, "\nSERVER\tREGION\tVIEWERS\tREASON\tAGE\tSOURCE\tDEPTH\tSTATE")
@@ -75,7 +74,7 @@ func printExplanation(output io.Writer, now time.Time, status client.StreamStatu
 		if replica.SourceRegion != "" && replica.SourceRegion != replica.Region {
 			source += " in " + replica.SourceRegion
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\t%s\t%d\t%s\n", replica.Server, replica.Region, replica.ViewerCount, replica.Reason,
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\t%s\t%d\t%s\n", formatWithRendition(replica.Server, replica.Rendition), replica.Region, replica.ViewerCount, replica.Reason,
 			max(now.Sub(replica.StartedAt), 0).Round(time.Second), source, replica.Depth, describeReplicaState(replica))
 	}
 	if len(status.UnreachableRegions) > 0 {
@@ -85,6 +84,13 @@ func printExplanation(output io.Writer, now time.Time, status client.StreamStatu
 		fmt.Fprintf(table, "\nWarning: %s.\n", unconfirmedWarning)
 	}
 	return table.Flush()
+}
+
+func formatWithRendition(name, rendition string) string {
+	if rendition == "" {
+		return name
+	}
+	return name + " (" + rendition + ")"
 }
 
 func describeJoin(isLive bool, plan client.RegionPlan) string {

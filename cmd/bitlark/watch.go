@@ -19,6 +19,7 @@ const finalWriteTimeout = time.Second
 type WatchCommand struct {
 	StreamArguments
 	Region      string `help:"The viewer's region. Default: chosen by the cluster."`
+	Rendition   string `help:"The rendition to receive. Default: the highest bitrate."`
 	Signature   string `env:"BITLARK_SIGNATURE" help:"The signature parameter of a signed playback URL, for a private stream."`
 	Output      string `short:"o" placeholder:"FILE" help:"Write the segments to FILE, or with - to standard output."`
 	Count       uint   `help:"Exit after this many segments. Default: when the broadcast ends."`
@@ -30,7 +31,7 @@ type WatchCommand struct {
 func (c *WatchCommand) Run(ctx context.Context) error {
 	viewer, err := client.NewViewer(client.ViewerOptions{
 		EntryList: c.fetchEntryList(ctx, c.Region), FollowRaids: c.FollowRaids,
-		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region, Signature: c.Signature,
+		DirectoryURLs: c.URLs, Stream: c.Stream, Region: c.Region, Signature: c.Signature, Rendition: c.Rendition,
 		OnRetry: func(cause error, delay time.Duration) {
 			fmt.Fprintf(os.Stderr, "retrying in %v: %v\n", delay.Round(time.Millisecond), cause)
 		},
@@ -110,6 +111,9 @@ func writeSegment(ctx context.Context, output io.Writer, body []byte) error {
 
 func describeDelivery(delivery client.Delivery) string {
 	description := fmt.Sprintf("segment %d: %d bytes from %s", delivery.Number, len(delivery.Body), delivery.Server)
+	if delivery.Rendition != "" {
+		description += ", rendition " + delivery.Rendition
+	}
 	if delivery.Gap.CountSegments() > 0 {
 		return description + fmt.Sprintf(", skipped %d-%d", delivery.Gap.First, delivery.Gap.Last)
 	}

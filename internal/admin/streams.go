@@ -13,6 +13,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/health"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -94,7 +95,7 @@ func (s *Service) summarizeStream(report streamReport, stream string) api.Stream
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
 	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
-	return api.StreamSummary{StreamCondition: condition, ViewerCount: report.ViewerCounts[stream]}
+	return api.StreamSummary{StreamCondition: condition, Renditions: append([]segment.Rendition{}, location.Renditions.ListRenditions()...), ViewerCount: report.ViewerCounts[stream]}
 }
 
 // collectStatusStreams reports on the top streams of status and on the troubled streams, within regionTimeout. It does not

@@ -1,5 +1,7 @@
 package api
 
+import "bitlark.example/bitlark/internal/segment"
+
 // Routes of the admin API that report on streams.
 const (
 	RouteListStreams  = "GET /v1/admin/streams"
@@ -29,6 +31,8 @@ type StreamPage struct {
 type StreamSummary struct {
 	StreamCondition
 	ViewerCount int `json:"viewer_count"`
+	// Renditions are those that the newest broadcast declares, the default first.
+	Renditions []segment.Rendition `json:"renditions"`
 	// Unconfirmed is true if etcd has not confirmed Live, or the list that has this element.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

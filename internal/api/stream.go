@@ -32,6 +32,8 @@ type StreamStatus struct {
 
 // ReplicaStatus is one stream on one server.
 type ReplicaStatus struct {
+	// Rendition is absent if the broadcast declares none.
+	Rendition   string `json:"rendition,omitempty"`
 	Server      string `json:"server"`
 	Region      string `json:"region"`
 	ViewerCount int    `json:"viewer_count"`
@@ -48,8 +50,10 @@ type ReplicaStatus struct {
 	StartedAt time.Time `json:"started_at"`
 }
 
-// RegionPlan is how a directory node of one region treats a stream.
+// RegionPlan is how a directory node of one region treats one rendition of a stream.
 type RegionPlan struct {
+	// Rendition is absent if the broadcast declares none.
+	Rendition   string `json:"rendition,omitempty"`
 	Region      string `json:"name"`
 	ViewerCount int    `json:"viewer_count"`
 	// ReplicaCount includes the origins. ReplicaTarget is the count that the audience and its trend justify.

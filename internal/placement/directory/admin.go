@@ -36,11 +36,12 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(request.Context(), listReplicasTimeout)
 	defer cancel()
-	roster := s.options.Metadata.GetRoster()
-	regions := roster.ListRegions()
-	responses := make([]*directorypb.ListResponse, len(regions))
-	for index, region := range regions {
-		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, region, stream) })
+	roster, known := s.options.Metadata.GetRoster(), s.GetLocation(stream)
+	known.Stream = stream
+	regions, keys := roster.ListRegions(), listReplicaKeys(known)
+	responses := make([]*directorypb.ListResponse, len(regions)*len(keys))
+	for index := range responses {
+		calls.Go(func() { responses[index] = s.listRegionReplicas(ctx, regions[index/len(keys)], keys[index%len(keys)]) })
 	}
 	location, err := s.confirmLocation(request.Context(), stream)
 	if location == nil || err != nil && !location.Live {
@@ -51,16 +52,17 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 	status := api.StreamStatus{Epoch: location.Epoch, Owner: string(location.Owner), Backup: string(location.Backup), Live: location.Live, Replicas: []api.ReplicaStatus{}}
 	status.Unconfirmed = err != nil
 	for index, response := range responses {
-		if response == nil {
-			status.UnreachableRegions = append(status.UnreachableRegions, regions[index])
-		} else if response.Plan != nil {
-			status.Regions = append(status.Regions, describePlan(roster, regions[index], response))
+		region, rendition := regions[index/len(keys)], known.Renditions.GetRendition(index%len(keys)).Name
+		if response == nil && !slices.Contains(status.UnreachableRegions, region) {
+			status.UnreachableRegions = append(status.UnreachableRegions, region)
+		} else if response.GetPlan() != nil {
+			status.Regions = append(status.Regions, describePlan(roster, region, rendition, response))
 		}
 		for id, message := range response.GetReplicas() {
 			server, replica := cluster.NodeID(id), wire.DecodeReplica(message)
 			if replica.ViewerCount > 0 || server != location.Owner && server != location.Backup {
 				status.Replicas = append(status.Replicas, api.ReplicaStatus{
-					Server: id, Region: regions[index], ViewerCount: replica.ViewerCount,
+					Rendition: rendition, Server: id, Region: region, ViewerCount: replica.ViewerCount,
 					Source: string(replica.Source), Depth: replica.Depth, Current: replica.Current, Draining: replica.Draining,
 					SourceRegion: roster.GetRegion(replica.Source), Late: replica.IsLate,
 					Reason: string(replica.Reason), StartedAt: time.UnixMilli(replica.StartedAtMillis).UTC(),
@@ -68,7 +70,7 @@ func (s *Service) getStreamStatus(request *http.Request) (api.StreamStatus, erro
 			}
 		}
 	}
-	slices.SortFunc(status.Replicas, func(a, b api.ReplicaStatus) int {
+	slices.SortStableFunc(status.Replicas, func(a, b api.ReplicaStatus) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Server, b.Server))
 	})
 	return status, nil

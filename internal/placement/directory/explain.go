@@ -28,10 +28,10 @@ func (s *Service) explainStream(stream string) *directorypb.StreamPlan {
 	}
 }
 
-func describePlan(roster *cluster.Roster, region string, response *directorypb.ListResponse) api.RegionPlan {
+func describePlan(roster *cluster.Roster, region, rendition string, response *directorypb.ListResponse) api.RegionPlan {
 	plan := response.Plan
 	described := api.RegionPlan{
-		Region: region, ReplicaTarget: int(plan.ReplicaTarget), Surging: plan.Surging,
+		Region: region, Rendition: rendition, ReplicaTarget: int(plan.ReplicaTarget), Surging: plan.Surging,
 		JoinTarget: plan.JoinTarget, JoinRegion: roster.GetRegion(cluster.NodeID(plan.JoinTarget)), JoinStartsReplica: plan.JoinStartsReplica,
 	}
 	for _, replica := range response.Replicas {
