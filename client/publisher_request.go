@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -30,6 +31,8 @@ const (
 	progressPollInterval = minUploadHedgeDelay / 4
 	// nodeRetryDelay is the least interval between a failure at a node and the next attempt there.
 	nodeRetryDelay = 250 * time.Millisecond
+	// outageFailureCount is the number of failures after which the owner, the backup and their fallback have been tried.
+	outageFailureCount = 3
 )
 
 // hedgedRequest sends one idempotent request to several nodes until one gives a final response. At
@@ -62,12 +65,17 @@ type hedgedRequest struct {
 	isHedged                                 bool           // Two attempts have been in flight at once.
 	// hasUnknownOutcome is true if an attempt sent the whole body and got no final response.
 	hasUnknownOutcome bool
+	// isOwnerProbeDue is true if the next attempt goes to the first node, which has refused its last connection. In an
+	// outage, such a probe precedes each other attempt: the owner is usually the nearest node, and need not forward the body.
+	isOwnerProbeDue bool
 }
 
 // uploadNodeState is the state of one of baseURLs during a hedgedRequest.
 type uploadNodeState struct {
 	attemptCount int
 	retryAt      time.Time
+	// hasRefusedConnection describes the last attempt, once that has ended.
+	hasRefusedConnection bool
 }
 
 // sendUntilFinal returns the first success or permanent rejection. Otherwise its error wraps the
@@ -154,7 +162,9 @@ func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 			nodeIndex = index
 		}
 	}
-	nodeIndex = max(nodeIndex, 0)
+	if nodeIndex < 0 || r.isOwnerProbeDue {
+		nodeIndex = 0
+	}
 	startAt = timing.GetLater(r.backoffEnd, r.nodes[nodeIndex].retryAt)
 	if len(r.inFlight) > 0 {
 		startAt = timing.GetLater(startAt, timing.GetLater(r.inFlight[0].getActivityTime(), r.startedAt).Add(r.hedgeDelay))
@@ -167,6 +177,8 @@ func (r *hedgedRequest) addAttempt(ctx context.Context, nodeIndex int, finished 
 	ctx, cancel := context.WithCancel(ctx)
 	attempt := &uploadAttempt{nodeIndex: nodeIndex, startedAt: time.Now(), cancel: cancel}
 	r.nodes[nodeIndex].attemptCount++
+	r.nodes[nodeIndex].hasRefusedConnection = false
+	r.isOwnerProbeDue = r.nodes[0].hasRefusedConnection && r.failureCount+1 >= outageFailureCount
 	r.first = cmp.Or(r.first, attempt)
 	r.inFlight = append(r.inFlight, attempt)
 	r.isHedged = r.isHedged || len(r.inFlight) > 1
@@ -197,6 +209,11 @@ func (r *hedgedRequest) removeAttempt(attempt *uploadAttempt) {
 // recordFailure schedules the next attempt. A refusal has cost the cluster a whole upload, so
 // repeated ones slow the attempts to one for each segment duration, the load of a healthy broadcast.
 func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
+	failed := &r.nodes[nodeIndex]
+	failed.retryAt, failed.hasRefusedConnection = time.Now().Add(max(getRetryAfter(err), nodeRetryDelay)), errors.Is(err, syscall.ECONNREFUSED)
+	if nodeIndex == 0 && len(r.nodes) > 1 && failed.hasRefusedConnection && r.failureCount >= outageFailureCount {
+		return // The probe has cost nothing, so it delays no other attempt.
+	}
 	r.failureCount++
 	backoff := computeBackoff(r.failureCount)
 	if _, isRefusal := errors.AsType[*Problem](err); isRefusal {
@@ -209,7 +226,6 @@ func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
 		backoff = min(backoff, maxUploadHedgeDelay)
 	}
 	r.lastErr, r.backoffEnd = err, time.Now().Add(backoff)
-	r.nodes[nodeIndex].retryAt = time.Now().Add(max(getRetryAfter(err), nodeRetryDelay))
 	r.onRetry(err)
 }
 

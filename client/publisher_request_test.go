@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,6 +117,30 @@ func TestErrorTellsWhetherTheSegmentMayBeSaved(t *testing.T) {
 			transport.setNode("d", nil)
 			if _, err := publishSegment(t, publisher); !errors.Is(err, ErrSegmentDropped) || errors.Is(err, ErrOutcomeUnknown) != expected {
 				t.Errorf("PublishSegment = %v, expected ErrSegmentDropped, with ErrOutcomeUnknown: %v", err, expected)
+			}
+		})
+	}
+}
+
+// Any other node would forward the body to the owner, often across an ocean and on a new connection.
+func TestUploadReturnsToTheOwnerAfterAnOutage(t *testing.T) {
+	for outageTime := 3 * time.Second; outageTime < 9*time.Second; outageTime += 700 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			publisher, transport := startPublisher(t, nil)
+			startedAt, actualHost := time.Now(), ""
+			for _, host := range []string{"owner", "backup", "stopped", "d"} {
+				transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+					if time.Since(startedAt) < outageTime {
+						return nil, syscall.ECONNREFUSED
+					}
+					actualHost = host
+					return acknowledgeUpload(request)
+				})
+			}
+			_, err := publishSegment(t, publisher)
+			if delay := time.Since(startedAt) - outageTime; err != nil || actualHost != "owner" || delay > maxBackoff || len(transport.requests) > 50 {
+				t.Errorf("outage of %v: PublishSegment = %v at %q, %v later and after %d requests; expected success at the owner within %v and 50 requests",
+					outageTime, err, actualHost, delay, len(transport.requests), maxBackoff)
 			}
 		})
 	}
