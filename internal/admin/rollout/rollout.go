@@ -111,23 +111,38 @@ func waitForBatch(ctx context.Context, options Options, pendingIDs map[string]bo
 	}
 }
 
+// restartServer drains server again if that restarts by itself first, because RestartServer may also change its executable or settings.
 func restartServer(ctx context.Context, options Options, server api.ServerStatus) error {
-	err := DrainServer(ctx, options.Admin, server.ID, options.Timeout, func(api.ServerStatus) {})
-	if err != nil && !errors.Is(err, ErrRestarted) {
-		return err
+	drainServer := func() error {
+		return DrainServer(ctx, options.Admin, server.ID, options.Timeout, func(api.ServerStatus) {})
 	}
-	if err == nil {
-		restartContext, cancel := context.WithTimeout(ctx, options.Timeout)
-		defer cancel()
-		if err := options.RestartServer(restartContext, server); err != nil {
-			return fmt.Errorf("restart server %q, which stays drained: %w", server.ID, err)
+	err := drainServer()
+	if errors.Is(err, ErrRestarted) {
+		options.PrintLine("%s has restarted by itself, and is drained again", server.ID)
+		if err = waitUntilServing(ctx, options, server); err == nil {
+			err = drainServer()
 		}
 	}
+	if err != nil {
+		return err
+	}
+	restartContext, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	if err := options.RestartServer(restartContext, server); err != nil {
+		return fmt.Errorf("restart server %q, which stays drained: %w", server.ID, err)
+	}
+	if err := waitUntilServing(ctx, options, server); err != nil {
+		return err
+	}
+	options.PrintLine("%s is serving again", server.ID)
+	return nil
+}
+
+func waitUntilServing(ctx context.Context, options Options, server api.ServerStatus) error {
 	server.State = api.NodeDrained // Only a restart returns a drained server to service.
-	server, err = waitForStatus(ctx, options.Admin, server, options.Timeout, func(status api.ServerStatus) bool { return status.State == api.NodeServing })
+	server, err := waitForStatus(ctx, options.Admin, server, options.Timeout, func(status api.ServerStatus) bool { return status.State == api.NodeServing })
 	if err != nil {
 		return fmt.Errorf("server %q is %s, expected %s after its restart: %w", server.ID, server.State, api.NodeServing, err)
 	}
-	options.PrintLine("%s is serving again", server.ID)
 	return nil
 }

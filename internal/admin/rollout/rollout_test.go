@@ -29,6 +29,8 @@ type fakeFleet struct {
 	restartCounts map[string]int
 	// brokenID is a server that does not return from its restart.
 	brokenID string
+	// crashCounts has the number of drains of a server that end with a crash.
+	crashCounts map[string]int
 	// maxAbsentCount is the largest number of servers that have been out of service at once.
 	maxAbsentCount int
 }
@@ -74,7 +76,12 @@ func (f *fakeFleet) DrainServer(_ context.Context, id string) (api.ServerStatus,
 	defer f.mu.Unlock()
 	if server := f.servers[id]; server.State == api.NodeServing {
 		server.State = api.NodeDraining
-		f.setStateAfter(drainTime, server, api.NodeDrained)
+		if f.crashCounts[id] > 0 {
+			f.crashCounts[id]--
+			f.setStateAfter(restartTime, server, api.NodeServing)
+		} else {
+			f.setStateAfter(drainTime, server, api.NodeDrained)
+		}
 	}
 	absentCount := 0
 	for _, server := range f.servers {
@@ -224,6 +231,21 @@ func TestNoBatchStartsWithoutEtcd(t *testing.T) {
 		fleet.status.Unconfirmed = true
 		if err := fleet.restartAll(t.Context(), time.Time{}); err == nil || !strings.Contains(err.Error(), "etcd is unreachable") || fleet.maxAbsentCount > 0 {
 			t.Errorf("error is %v after %d drains, expected no drain and an error that names etcd", err, fleet.maxAbsentCount)
+		}
+	})
+}
+
+func TestServerThatCrashesDuringItsDrainStillGetsTheCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 0.3, 5, 5)
+		fleet.crashCounts = map[string]int{"server-0-1": 1}
+		if err := fleet.restartAll(t.Context(), time.Time{}); err != nil {
+			t.Fatal(err)
+		}
+		fleet.checkEachRestartedOnce()
+		fleet.crashCounts["server-0-1"] = 2
+		if err := fleet.restartAll(t.Context(), time.Time{}); !errors.Is(err, ErrRestarted) {
+			t.Errorf("RestartServers after two crashes = %v, expected %v", err, ErrRestarted)
 		}
 	})
 }
