@@ -69,7 +69,8 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
 			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps())
-		limitBps -= max(b.displaced.getExpectedBps(), b.restart.remainingBps) + b.getUncoveredAbsentBps()
+		limitBps -= b.getUncoveredAbsentBps()
+		limitBps = min(limitBps-b.restart.remainingBps, max(limitBps-b.displaced.getExpectedBps(), b.load.ViewerBps+b.getTurnoverBps(kind)))
 	}
 	return max(limitBps-b.load.ViewerBps, 0)
 }
@@ -93,8 +94,11 @@ func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
 		b.load.RefusedCount++
 		return false
 	}
-	if kind == placement.ViewerMoving {
+	switch kind {
+	case placement.ViewerMoving:
 		b.moves.admittedCount++
+	case placement.ViewerNew:
+		b.displaced.recentNewBps += float64(bitrateBps)
 	}
 	b.load.ViewerCount++
 	b.load.ViewerBps += bitrateBps

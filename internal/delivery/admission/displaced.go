@@ -13,6 +13,9 @@ const (
 	// recent with the time constant surgeDecayTime.
 	surgeFactor    = 3
 	surgeDecayTime = 1500 * time.Millisecond
+	// Despite a surge, recent new viewers may have turnoverPercent of the capacity. That admits the ordinary joins,
+	// which are under a third of it, and keeps a raid out.
+	turnoverPercent = 1
 	// Above newReservedPercent, displaced viewers have taken most of their reserve, so others may be
 	// waiting at a directory node. That is assumed for displacedRetention after the last one asked.
 	displacedRetention = time.Minute
@@ -23,6 +26,8 @@ type displacedDemand struct {
 	// recentBps is the decayed rate of the displaced viewers that were admitted, without the last one:
 	// one viewer alone is no surge.
 	recentBps, lastBps float64
+	// recentNewBps is the decayed rate of the new viewers that were admitted.
+	recentNewBps float64
 	// hasAsked and wasRefused are the events since updatedAt.
 	hasAsked, wasRefused bool
 	updatedAt            time.Time
@@ -48,6 +53,14 @@ func (d *displacedDemand) isExclusive() bool {
 
 func (d *displacedDemand) getExpectedBps() int64 { return int64(surgeFactor * d.recentBps) }
 
+// getTurnoverBps returns what viewers of kind may take of the capacity that is kept for a surge.
+func (b *Budget) getTurnoverBps(kind placement.ViewerKind) int64 {
+	if kind != placement.ViewerNew {
+		return 0
+	}
+	return b.computeShare(turnoverPercent) - int64(b.displaced.recentNewBps)
+}
+
 // UpdateDisplacedDemand advances the priority of displaced viewers to now. Call it at least twice a second.
 func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	d := &b.displaced
@@ -61,6 +74,6 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.updatedAt.IsZero() {
 		decay = 1
 	}
-	d.recentBps, d.lastBps = d.recentBps*decay, d.lastBps*decay
+	d.recentBps, d.lastBps, d.recentNewBps = d.recentBps*decay, d.lastBps*decay, d.recentNewBps*decay
 	d.hasAsked, d.wasRefused, d.updatedAt = false, false, now
 }

@@ -25,12 +25,15 @@ func TestSurgeOfDisplacedViewersKeepsNewViewersOut(t *testing.T) {
 	for range 24 {
 		budget.AdmitViewer(placement.ViewerDisplaced, 1000)
 	}
+	if budget.AdmitViewer(placement.ViewerMoving, 1000) || !budget.AdmitViewer(placement.ViewerNew, 1000) {
+		t.Error("after 25 displaced viewers at once, expected no move, and a new viewer with 1% of the capacity")
+	}
 	if actual := budget.GetFreeBps(placement.ViewerNew); actual != 0 {
-		t.Errorf("free rate after 25 displaced viewers at once = %d, expected 0", actual)
+		t.Errorf("free rate after that viewer = %d, expected 0", actual)
 	}
 	advanceBudget(budget, time.Now(), 20*time.Second)
-	if actual := budget.GetFreeBps(placement.ViewerNew); actual != 63_000 {
-		t.Errorf("free rate 20s later = %d, expected 63000", actual)
+	if actual := budget.GetFreeBps(placement.ViewerNew); actual != 62_000 {
+		t.Errorf("free rate 20s later = %d, expected 62000", actual)
 	}
 }
 
