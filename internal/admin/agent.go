@@ -112,18 +112,13 @@ func readServerMetrics(metrics prometheus.Gatherer, status *api.ServerStatus) er
 			case "bitlark_delivery_segment_age_seconds":
 				status.LagSecondsTotal, status.DeliveryTotal = series.Histogram.GetSampleSum(), series.Histogram.GetSampleCount()
 			case "bitlark_ingest_epochs_total":
-				if isFailure(series.Label[0].GetValue()) {
+				if ownership.Reason(series.Label[0].GetValue()).IsFailure() {
 					status.FailoverTotal += counter
 				}
 			}
 		}
 	}
 	return nil
-}
-
-// isFailure reports whether an epoch that started for reason replaced a failed holder.
-func isFailure(reason string) bool {
-	return reason == string(ownership.ReasonFailover) || reason == string(ownership.ReasonRestart) || reason == string(ownership.ReasonJump)
 }
 
 // callNode sends a request to an internal route of node id.

@@ -92,6 +92,8 @@ type StreamLocation struct {
 	Renditions segment.Renditions `json:",omitzero"`
 	// Live is false after the newest broadcast has ended.
 	Live bool
+	// StartedAtMillis is the Unix time at which the live broadcast began. Only a directory node's watch of the records sets it.
+	StartedAtMillis int64
 }
 
 // ErrStreamUnknown indicates that a stream is neither live nor in the window.

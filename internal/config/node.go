@@ -78,6 +78,9 @@ type Directory struct {
 	AdminTokenFile string `help:"File with the admin token." type:"path"`
 	RegionMapFile  string `help:"YAML file that maps each region to a list of viewer address prefixes." type:"path"`
 
+	WebhookURLs       []string `help:"URLs to which each event is posted. One of the directory nodes that list a URL sends to it." name:"webhook-urls"`
+	WebhookSecretFile string   `help:"File with the secrets that sign webhook requests, in base64, one on each line. All of them sign." type:"path"`
+
 	IngressURLs []string `help:"Base URLs of the HTTP listeners of this region's ingresses, for the status and the dashboard." name:"ingress-urls"`
 
 	RegionLinks []string `help:"Links to other regions, as REGION=MBPS or REGION=MBPS:COST. REGION may be *. Default: no limit, and the round trip in ms as the cost."`
@@ -145,7 +148,7 @@ func (n Node) checkNode() error {
 
 // CheckSettings reports every invalid setting by its key.
 func (d Directory) CheckSettings() error {
-	return errors.Join(d.checkNode(), checkBaseURLs("ingress-urls", d.IngressURLs), d.checkRegionLinks())
+	return errors.Join(d.checkNode(), checkBaseURLs("ingress-urls", d.IngressURLs), d.checkRegionLinks(), d.checkWebhooks())
 }
 
 func (d Directory) checkRegionLinks() error {

@@ -59,6 +59,7 @@ type Client struct {
 	*KeyStore
 	*CommandStore
 	*EncoderStore
+	*EventStore
 	*recovery.Participant
 }
 
@@ -81,7 +82,7 @@ func NewClient(options Options) (*Client, error) {
 	shared, retained := subject{etcd, options.Logger, options.Self.ID}, newHistoryKeeper(options.RetainedHistory)
 	client := &Client{
 		subject: shared, Membership: newMembership(shared, options, retained), KeyStore: newKeyStore(shared, options.KeyTable),
-		EncoderStore: &EncoderStore{subject: shared},
+		EncoderStore: &EncoderStore{subject: shared}, EventStore: &EventStore{shared},
 	}
 	client.StreamStore = &StreamStore{subject: shared, keys: client.KeyStore, retained: retained, barrier: store.NewWatchBarrier()}
 	client.CommandStore = newCommandStore(shared, client.Membership, client.StreamStore, client.KeyStore)

@@ -7,6 +7,7 @@
 //	KeyStore              verification of stream keys, and the table of replaced keys and takedowns
 //	StreamStore           stream records, which change by compare-and-swap
 //	EncoderStore          the state of ffmpeg's runs
+//	EventStore            the event feed, which the writes of StreamStore and CommandStore fill through an outbox
 //	CommandStore          key replacements, takedowns and announced raids, each applied at most once
 //	recovery.Participant  the fence and the restore (package recovery), which reaches the subjects through recoveryNode
 //

@@ -22,6 +22,8 @@ type StreamRecord struct {
 	IsUnsealed bool `json:"-"`
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool `json:"-"`
+	// FailoverReason, unless "", marks the swap of an epoch that replaces a failed holder. It is not stored.
+	FailoverReason string `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.
 	isStoredAsRetired bool
 	// Writer has made the last change. It is zero after a restore or an earlier release.
@@ -50,6 +52,8 @@ type StreamRecord struct {
 	Live       bool   `json:"live"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
+	// Announced is maintained by SwapStream, which compares it with the other fields to derive the events of a swap.
+	Announced AnnouncedBroadcast `json:"announced,omitzero"`
 	// HasHeartbeats is true if an open request has started the broadcast, which therefore repeats that request while it is active.
 	HasHeartbeats bool `json:"has_heartbeats,omitempty"`
 	// AwaitsSegment is true from the opening of an offline stream until its first upload. Viewers still see it as offline.

@@ -56,5 +56,5 @@ func (c recoveryNode) MergeContents(ctx context.Context, encodedBackup json.RawM
 	if err != nil {
 		return nil, nil, fmt.Errorf("read the stream records: %w", err)
 	}
-	return writes, ambiguousStreams, nil
+	return append(writes, buildEventDeletions()...), ambiguousStreams, nil
 }

@@ -88,16 +88,18 @@ func (c *StreamStore) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 	return records, nil
 }
 
-// SwapStream stores record if the stream's revision is still record.Revision. It returns the
+// SwapStream stores record and its events if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
 // The error is ErrMemberLive if one of record.ExpiredHolders holds its lease, or one of record.RemovedHolders is registered.
 // An end of record.BroadcastID that a server has written back is a conflict, until record has it.
 func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
-	return c.swapStream(ctx, record, c.keys.keyFollower.getAccessRevision())
+	now := time.Now()
+	outboxWrites := buildOutboxWrites(now, record.Stream, record.announceChanges(now)...)
+	return c.swapStream(ctx, record, outboxWrites, c.keys.keyFollower.getAccessRevision())
 }
 
 // swapStream requires that the key table has the stream's access as of accessRevision. It starts again after a later change.
-func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, accessRevision int64) (current StreamRecord, swapped bool, err error) {
+func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outboxWrites []clientv3.Op, accessRevision int64) (current StreamRecord, swapped bool, err error) {
 	if err := c.keys.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
@@ -110,7 +112,7 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, acces
 	encoded := store.EncodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
 	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision), store.CompareNotChangedAfter(accessPrefix+record.Stream, accessRevision))
-	writes := []clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}
+	writes := append([]clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}, outboxWrites...)
 	if record.Revision == 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
 	} else if record.Retired != record.isStoredAsRetired {
@@ -150,11 +152,11 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, acces
 		if err := c.keys.keyFollower.mergeAccessRead(record.Stream, response.Responses[2]); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
-		return c.swapStream(ctx, record, changedAt)
+		return c.swapStream(ctx, record, outboxWrites, changedAt)
 	}
 	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
-		return c.SwapStream(ctx, record)
+		return c.swapStream(ctx, record, outboxWrites, accessRevision)
 	}
 	if err != nil || !result.IsRepeated {
 		if checksEnd {
@@ -226,6 +228,8 @@ type locationFields struct {
 	BitrateBps    int64  `json:"bitrate_bps"`
 	Live          bool   `json:"live"`
 	AwaitsSegment bool   `json:"awaits_segment"`
+
+	Announced AnnouncedBroadcast `json:"announced"`
 }
 
 // streamFollower translates etcd events for a StreamObserver.
@@ -269,7 +273,7 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 	f.streams[record.Stream] = struct{}{}
 	f.observer.SetStream(cluster.StreamLocation{
 		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps,
-		Live: record.Live && !record.AwaitsSegment,
+		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis,
 	})
 }
 

@@ -3,9 +3,12 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
@@ -34,11 +37,12 @@ func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retire
 		floor := c.etcd.GetLostHistoryFloor() // The record may be older than lost ones.
 		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
 		retired := retireRecord(current)
-		retired.Writer, retired.NeedsKey = c.etcd.GetWriter(), true
+		retired.Writer, retired.NeedsKey, retired.Announced = c.etcd.GetWriter(), true, AnnouncedBroadcast{}
+		events := append(current.Announced.listEndEvents(api.EventReasonTakedown), api.Event{Type: api.EventTakenDown})
 		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(entry.Key)}
 		return streamChange{
 			conditions: []clientv3.Cmp{store.CompareNotChangedAfter(activePrefix+stream, current.Revision), store.CompareNotChangedAfter(retiredPrefix+stream, current.Revision)},
-			writes: append(buildUnconfirmedWrites(previous.Record),
+			writes: append(slices.Concat(buildUnconfirmedWrites(previous.Record), buildOutboxWrites(time.Now(), stream, events...)),
 				clientv3.OpDelete(store.RaidPrefix+stream),
 				clientv3.OpDelete(activePrefix+stream),
 				clientv3.OpPut(retiredPrefix+stream, store.EncodeValue(retired)),

@@ -53,6 +53,7 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			h.repeats.Store(repeats)
 			client, stop := h.startNode("a", metadata.Position{})
 			writeStreams(t, h, client)
+			writeEvents(t, h, client)
 			writeMembers(t, h, client)
 			(&collector{client, time.Now()}).collectAfterDays(t, 0, 30)
 			h.checkReplay("a garbage collection")

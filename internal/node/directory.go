@@ -66,6 +66,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	})
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
+	m.addEventServices(mux, settings.WebhookURLs, files.webhookSigner)
 	m.addServices(service.Run, m.metadata.RunGarbageCollection)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, admin.ConfirmCallers(mux), func(context.Context) error { return nil })

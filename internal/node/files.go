@@ -2,6 +2,7 @@ package node
 
 import (
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/events/webhook"
 	"bitlark.example/bitlark/internal/transport/clientaddress"
 )
 
@@ -13,8 +14,9 @@ type LoadedFiles struct {
 }
 
 type directoryFiles struct {
-	adminToken string
-	addresses  *clientaddress.Resolver
+	adminToken    string
+	addresses     *clientaddress.Resolver
+	webhookSigner webhook.Signer
 }
 
 func (f *LoadedFiles) loadKeyring(settings config.Node) (keyring, error) {
@@ -44,6 +46,10 @@ func (f *LoadedFiles) loadDirectoryFiles(settings config.Directory) (*directoryF
 	if err != nil {
 		return nil, err
 	}
-	f.directory = &directoryFiles{adminToken, addresses}
+	webhookSigner, err := loadWebhookSigner(settings)
+	if err != nil {
+		return nil, err
+	}
+	f.directory = &directoryFiles{adminToken, addresses, webhookSigner}
 	return f.directory, nil
 }

@@ -91,6 +91,9 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 func (ra *recordAccess) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {
 	s := ra.stream
 	ra.swap = &swapAttempt{startedAt: s.node.now, reason: reason, previous: s.record, prepared: prepared}
+	if record.FailoverReason = ""; reason.IsFailure() {
+		record.FailoverReason = string(reason)
+	}
 	s.node.effects.SwapRecord(record)
 }
 
@@ -144,3 +147,6 @@ func (ra *recordAccess) handleMetadataError() {
 		s.recoverer.recovery.silentSince = s.node.now // This server may be the one that is cut off.
 	}
 }
+
+// IsFailure reports whether an epoch that starts for r replaces a failed holder.
+func (r Reason) IsFailure() bool { return r == ReasonFailover || r == ReasonRestart || r == ReasonJump }

@@ -1,0 +1,122 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	requestTimeout = 15 * time.Second
+	// The delay of a retry doubles from minRetryDelay to maxRetryDelay, and is then shortened by up to half at random.
+	minRetryDelay    = time.Second
+	maxRetryDelay    = time.Minute
+	maxResponseBytes = 64 << 10
+)
+
+var errSenderReplaced = errors.New("another process has taken over the webhook")
+
+// Signer signs with each of its secrets, so that a receiver can change its secret without a failed request.
+type Signer []*standardwebhooks.Webhook
+
+// NewSigner takes secrets in base64, with or without the prefix whsec_.
+func NewSigner(secrets [][]byte) (Signer, error) {
+	signer := make(Signer, len(secrets))
+	for index, secret := range secrets {
+		var err error
+		if signer[index], err = standardwebhooks.NewWebhook(string(secret)); err != nil {
+			return nil, fmt.Errorf("secret %d is not base64, with or without the prefix whsec_: %w", index+1, err)
+		}
+	}
+	return signer, nil
+}
+
+func (s Signer) setHeaders(header http.Header, id string, now time.Time, body []byte) (err error) {
+	signatures := make([]string, len(s))
+	for index, secret := range s {
+		if signatures[index], err = secret.Sign(id, now, body); err != nil {
+			return err
+		}
+	}
+	header.Set(standardwebhooks.HeaderWebhookID, id)
+	header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+	return nil
+}
+
+// deliverEvent repeats the request until it succeeds, ctx ends, or the webhook's state has changed since revision.
+func (s *Sender) deliverEvent(ctx context.Context, revision int64, event api.Event) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := s.postEvent(ctx, event)
+		if err == nil {
+			s.metrics.deliveries.Inc()
+			return nil
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		s.metrics.failures.Inc()
+		s.failureLog.Do(func() {
+			s.options.Logger.Warn("webhook request failed", "webhook", s.name, "event", event.ID, "error", err)
+		})
+		if !timing.SleepFor(ctx, delay-rand.N(delay/2)) {
+			return ctx.Err()
+		}
+		if delay == maxRetryDelay && s.hasStateChanged(ctx, revision) {
+			return errSenderReplaced
+		}
+	}
+}
+
+// hasStateChanged is false without etcd, so that retries continue.
+func (s *Sender) hasStateChanged(ctx context.Context, revision int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	state, err := s.options.Store.GetWebhook(ctx, s.name)
+	return err == nil && state.Revision != revision
+}
+
+// postEvent follows no redirect, which could turn the POST into a GET whose 200 acknowledges nothing.
+func (s *Sender) postEvent(ctx context.Context, event api.Event) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, err := json.Marshal(event)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.options.URL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	if err := s.options.Signer.setHeaders(request.Header, event.ID, time.Now(), body); err != nil {
+		return err
+	}
+	response, err := s.options.Transport.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("host %q: %w", request.URL.Host, err)
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // An error only costs the connection.
+	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("host %q has answered with status %d, expected 2xx", request.URL.Host, response.StatusCode)
+	}
+	return nil
+}
