@@ -70,6 +70,16 @@ func printMedia(output io.Writer, media api.MediaHealth) {
 		fmt.Fprintf(output, ", %dx%d, %v frames/s, a keyframe every %v s", media.Width, media.Height, media.FrameRate, media.KeyframeIntervalSeconds)
 	}
 	fmt.Fprintln(output)
+	for _, rendition := range media.Renditions {
+		state := "nothing saved"
+		if age := rendition.LastSaveAgeSeconds; age != nil {
+			state = fmt.Sprintf("%.2f Mbit/s, saved %.0f s ago, %d gaps", float64(rendition.BitrateBps)/1e6, *age, rendition.GapCount)
+		}
+		fmt.Fprintf(output, "Rendition %s: %s\n", rendition.Name, state)
+	}
+	for _, message := range media.Errors {
+		fmt.Fprintln(output, "Error:", message)
+	}
 	for _, warning := range media.Warnings {
 		fmt.Fprintln(output, "Warning:", warning)
 	}

@@ -6,7 +6,10 @@ import (
 )
 
 // FrameCount describes the first video track of a segment. It is zero if there is none.
-type FrameCount struct{ Frames, Keyframes int }
+type FrameCount struct {
+	Frames, Keyframes  int
+	StartsWithKeyframe bool
+}
 
 // CountVideoFrames takes the same bodies as InspectFormat. It reads only headers, in linear time.
 func CountVideoFrames(body []byte) (count FrameCount) {
@@ -33,16 +36,23 @@ func (c *FrameCount) addRun(run []byte) {
 	const runHasSizes, runHasFlags, sampleIsNonSync = 0x200, 0x400, 0x10000
 	flags, sampleCount := readWord(run, 0), int(readWord(run, 1))
 	index := 2 + bits.OnesCount32(flags&(runHasDataOffset|runHasFirstFlags))
-	if c.Frames += sampleCount; flags&runHasFirstFlags != 0 && readWord(run, index-1)&sampleIsNonSync == 0 {
-		c.Keyframes++
+	endCount := c.Frames + sampleCount
+	if flags&runHasFirstFlags != 0 && readWord(run, index-1)&sampleIsNonSync == 0 {
+		c.addKeyframe()
 	}
 	index += bits.OnesCount32(flags & (runHasDurations | runHasSizes))
-	for ; flags&runHasFlags != 0 && sampleCount > 0 && index < len(run)/4; sampleCount-- {
+	for ; flags&runHasFlags != 0 && c.Frames < endCount && index < len(run)/4; c.Frames++ {
 		if readWord(run, index)&sampleIsNonSync == 0 {
-			c.Keyframes++
+			c.addKeyframe()
 		}
 		index += bits.OnesCount32(flags & runSampleFieldMask)
 	}
+	c.Frames = endCount
+}
+
+// addKeyframe precedes the counting of that frame.
+func (c *FrameCount) addKeyframe() {
+	c.Keyframes, c.StartsWithKeyframe = c.Keyframes+1, c.StartsWithKeyframe || c.Frames == 0
 }
 
 func countTransportFrames(body []byte) (count FrameCount) {
@@ -61,11 +71,11 @@ func countTransportFrames(body []byte) (count FrameCount) {
 	for offset := 0; video.pid != nullPID && offset < len(body); offset += packetSize {
 		if next := packet(body[offset:][:packetSize]); next.getPID() == video.pid {
 			started, hasFrame := video.addPacket(next)
+			if started.isKeyframe {
+				count.addKeyframe()
+			}
 			if hasFrame {
 				count.Frames++
-			}
-			if started.isKeyframe {
-				count.Keyframes++
 			}
 		}
 	}

@@ -37,6 +37,22 @@ func (t Timing) MeasureGap(previous Timing) (gap time.Duration, isContinuation b
 	return gap, gap >= -maxTimestampError && gap <= MaxSegmentDuration
 }
 
+// MeasureDistance returns the time between two starts, either of which may have wrapped.
+func MeasureDistance(a, b time.Duration) time.Duration {
+	distance := (a - b).Abs()
+	return min(distance, (timestampPeriod - distance).Abs())
+}
+
+// MeasureSegment takes the same bodies as InspectFormat. It returns zero if body cannot be parsed.
+func MeasureSegment(body []byte) (timing Timing) {
+	if section, fragments, isMP4 := SplitMP4(body); isMP4 {
+		timing, _ = MeasureMP4(section, fragments)
+	} else {
+		timing, _ = MeasureMPEGTS(body)
+	}
+	return timing
+}
+
 // MeasureMPEGTS returns the Timing of the first video track of segment, or else of its first audio
 // track. MPEG-TS does not state the duration of the last frame, which is therefore an estimate.
 // It reads only PES headers, in linear time.

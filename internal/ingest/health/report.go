@@ -1,7 +1,6 @@
 package health
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -53,11 +52,15 @@ func (t *Tracker) ListReports(selection Selection) Reports {
 	return reports
 }
 
+func measureAge(at, now time.Time) float64 { return float64(now.Sub(at).Milliseconds()) / 1000 }
+
 func (e *entry) describeHealth(now time.Time) (health api.StreamHealth) {
-	getAge := func(at time.Time) float64 { return float64(now.Sub(at).Milliseconds()) / 1000 }
 	if !e.savedAt.IsZero() {
-		health.BitrateBps, health.LastSaveAgeSeconds = int64(math.Round(e.recentBits/e.recentSeconds)), new(getAge(e.savedAt))
+		health.BitrateBps, health.LastSaveAgeSeconds = e.bitrate.getBitrate(), new(measureAge(e.savedAt, now))
 		health.Media = e.media
+	}
+	if e.renditions != nil {
+		health.Media = e.renditions.describeRenditions(e.media, now)
 	}
 	for _, bucket := range e.failures {
 		health.DroppedUploadCount += bucket.droppedCount
@@ -65,7 +68,7 @@ func (e *entry) describeHealth(now time.Time) (health api.StreamHealth) {
 	}
 	if health.RejectedUploadCount > 0 {
 		health.LastRejection = new(e.rejection)
-		health.LastRejection.AgeSeconds = getAge(e.rejectedAt)
+		health.LastRejection.AgeSeconds = measureAge(e.rejectedAt, now)
 	}
 	return health
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -50,13 +51,23 @@ type entry struct {
 	newest metadata.SegmentRecord
 	media  *api.MediaHealth // Immutable.
 	// tookOverAt is the latest save that has followed one of another server.
-	tookOverAt                time.Time
-	savedAt                   time.Time
-	recentBits, recentSeconds float64
-	rejection                 api.UploadRejection
-	rejectedAt                time.Time
-	failures                  []failureBucket // Ascending by time.
+	tookOverAt time.Time
+	savedAt    time.Time
+	bitrate    bitrateMeter
+	renditions *renditionSet // nil in a broadcast without them.
+	rejection  api.UploadRejection
+	rejectedAt time.Time
+	failures   []failureBucket // Ascending by time.
 }
+
+// bitrateMeter averages the latest segments.
+type bitrateMeter struct{ bits, seconds float64 }
+
+func (m *bitrateMeter) addSegment(size int, duration time.Duration) {
+	m.bits, m.seconds = m.bits*bitrateDecay+float64(8*size), m.seconds*bitrateDecay+duration.Seconds()
+}
+
+func (m *bitrateMeter) getBitrate() int64 { return int64(math.Round(m.bits / max(m.seconds, time.Nanosecond.Seconds()))) }
 
 type failureBucket struct {
 	startedAt                   time.Time
@@ -91,7 +102,10 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 			bucket.droppedCount += droppedCount
 		}
 		e.newest, e.savedAt = saved, now
-		e.recentBits, e.recentSeconds = e.recentBits*bitrateDecay+float64(8*saved.Size), e.recentSeconds*bitrateDecay+saved.Duration.Seconds()
+		if saved.BroadcastID != previous.BroadcastID && e.renditions != nil && e.renditions.declared != saved.Renditions {
+			e.renditions = nil
+		}
+		e.bitrate.addSegment(saved.Size, saved.Duration)
 	})
 	if isFirstDrop && t.logLimiter.Allow() {
 		t.logger.Warn("uploads dropped", "stream", stream, "upload_count", droppedCount, "next_index", saved.Index)
