@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -20,6 +22,8 @@ type departure struct {
 	// arrivalToken is that of the latest redirect after which an HLS player was served here. Some players
 	// keep the URL of a redirect, so a later request with that token has followed none.
 	arrivalToken string
+	// awaitsReloadUntil is the time until which only a blocking reload moves an HLS player, and not the segment before it.
+	awaitsReloadUntil time.Time
 }
 
 // takeAbandonedTarget reports whether server is the abandoned target, and if so forgets it.
@@ -38,6 +42,11 @@ func (s *Session) advanceDeparture() {
 		s.slot.lease.CancelMove()
 		s.moveTarget = ""
 		state.returnCount++
+	case s.IsPlayer && s.moveTarget != "" && !s.BlockedAt.IsZero() && s.receivedAt.Sub(s.BlockedAt) > timeouts.ProofInterval:
+		// The player's timeout includes this wait, its handshake and the target's wait for a proof. BlockReload moves the next reload at once.
+		s.moveTarget, state.awaitsReloadUntil = "", s.receivedAt.Add(timeouts.SegmentDuration)
+	case s.IsPlayer && s.BlockedAt.IsZero() && s.receivedAt.Before(state.awaitsReloadUntil):
+		s.moveTarget = ""
 	case s.IsPlayer: // Its requests overlap, and some players send each one to their first server.
 	case state.redirectedTo != "" && state.returnCount < maxReturnCount:
 		s.slot.lease.CancelMove()

@@ -53,10 +53,13 @@ func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
 func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, awaited PlaylistPosition, deadline time.Time, respond ReloadHandler) {
 	blocked := s.slots.getSlot(claims.ViewerID)
 	var source *replica.Replica
+	var isMoveReady bool
 	if blocked != nil && blocked.stream == claims.Stream {
-		blocked.applyUpdate(func(blocked *slot) { source = blocked.audience.replica })
+		blocked.applyUpdate(func(blocked *slot) {
+			source, isMoveReady = blocked.audience.replica, blocked.lease.GetMoveTarget(time.Now()) != ""
+		})
 	}
-	if source == nil || !hasRendition(source, awaited.Rendition) { // The response's session moves the slot.
+	if source == nil || isMoveReady || !hasRendition(source, awaited.Rendition) { // The response's session moves the slot.
 		respond(writer, false)
 		return
 	}

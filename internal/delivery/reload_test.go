@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -109,6 +110,40 @@ func TestBlockedReloadOfAnEndedBroadcastEndsWithTheHoldTime(t *testing.T) {
 		}
 		if elapsed := time.Since(startedAt); elapsed != timeouts.HoldTime {
 			t.Errorf("the reload took %v, expected %v", elapsed, timeouts.HoldTime)
+		}
+	})
+}
+
+// The watch page gives a playlist 3 s, redirects included. A wait here would leave too little for the target.
+func TestPlayerIsMovedBeforeTheWaitOfAReload(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		source := f.servers["a"]
+		claims, _ := source.options.Signer.VerifyToken(signed, time.Now())
+		isMoved := func(blockedAt time.Time) bool {
+			session, err := source.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, IsPlayer: true, Token: signed, BlockedAt: blockedAt})
+			if err == nil {
+				session.Close()
+			}
+			redirect, _ := errors.AsType[*Redirect](err)
+			return redirect != nil && redirect.Moved
+		}
+		reloadPlaylist := func() (isRedirected bool, elapsed time.Duration) {
+			startedAt := time.Now()
+			awaited := PlaylistPosition{MediaSequence: source.slots.getSlot(claims.ViewerID).audience.replica.GetSnapshot().GetNewest().Number + 1}
+			source.BlockReload(t.Context(), httptest.NewRecorder(), claims, awaited, startedAt.Add(time.Minute), func(http.ResponseWriter, bool) { isRedirected = isMoved(startedAt) })
+			return isRedirected, time.Since(startedAt)
+		}
+		f.setRouteTarget("b")
+		source.options.Hub.SetDraining(testStream, true)
+		if isRedirected, elapsed := reloadPlaylist(); isRedirected {
+			t.Fatalf("the reload is moved after %v, expected a playlist", elapsed)
+		}
+		if isMoved(time.Time{}) {
+			t.Fatal("the segment of that playlist is moved, which costs a second redirect for the next playlist")
+		}
+		if isRedirected, elapsed := reloadPlaylist(); !isRedirected || elapsed != 0 {
+			t.Errorf("the next reload is moved = %t after %v, expected true at once", isRedirected, elapsed)
 		}
 	})
 }
