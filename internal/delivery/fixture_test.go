@@ -138,6 +138,9 @@ func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.streams[stream] == nil { // A ladderBroadcast has only its gaps fetched.
+		return &segment.Segment{Info: segment.Info{Number: number, IsGap: true}}, nil
+	}
 	return f.streams[stream].segments[number-1], nil
 }
 

@@ -215,7 +215,7 @@ func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, af
 	defer cancel()
 	successor, _ := p.FetchSegment(ctx, after+1) // After an error, a marker covers the segment.
 	if successor != nil && successor.IsGap {
-		return nil
+		return oldest
 	}
 	return successor
 }

@@ -117,6 +117,7 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 		}),
 		IsSaturated:     func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
 		IsSegmentStored: func(string, uint64) bool { return !c.isRepairing.Load() },
+		InspectFormat:   func(body []byte) segment.Rendition { return segment.Rendition{Codecs: string(body)} },
 		ChargeEgress:    func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)
@@ -199,7 +200,7 @@ func (c *testCluster) LocateStream(_ context.Context, stream string) (cluster.St
 	time.Sleep(time.Millisecond)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if stream != testStream {
+	if stream, _ = cluster.SplitReplicaKey(stream); stream != testStream {
 		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 	}
 	return c.location, nil, c.locateErr

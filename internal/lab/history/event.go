@@ -68,8 +68,10 @@ const (
 // Exchange is one request of a viewer and its response.
 type Exchange struct {
 	Timing
-	Kind   Kind   `json:"kind,omitzero"`
-	Stream string `json:"stream"`
+	Kind Kind `json:"kind,omitzero"`
+	// Stream is the NameRendition of the request, and ServedRendition that of a response that names its rendition.
+	Stream          string `json:"stream"`
+	ServedRendition string `json:"served_rendition,omitzero"`
 	// Host is the host and port that the request went to.
 	Host string `json:"host,omitzero"`
 	// HasAfter is true if the request had an after parameter.

@@ -69,8 +69,8 @@ func (f *Fault) overlapsSecond(second int64, clockError time.Duration) bool {
 // decides for the UnknownStreams, and for a viewer whose server is not recorded.
 func (f *Fault) excusesFinding(key findingKey, assumesTouched bool) bool {
 	isDirect := f.Kind == FaultOutage || slices.Contains(f.Hosts, key.Scope.Server) || slices.Contains(f.Hosts, key.Scope.Peer)
-	independentHosts, isStreamTouched := f.Streams[key.Scope.Stream]
-	isStreamTouched = isStreamTouched || assumesTouched && f.UnknownStreams[key.Scope.Stream]
+	independentHosts, isStreamTouched := f.Streams[getStreamName(key.Scope.Stream)]
+	isStreamTouched = isStreamTouched || assumesTouched && f.UnknownStreams[getStreamName(key.Scope.Stream)]
 	isUpstream := isStreamTouched && !slices.Contains(independentHosts, key.Scope.Server)
 	isHolderTouched := isStreamTouched && len(independentHosts) == 0
 	excusesLateness := f.Kind == FaultOutage || f.Kind == FaultShortage

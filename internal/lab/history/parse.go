@@ -19,7 +19,7 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 	exchange := Exchange{Host: request.URL.Host}
 	path, isPlayer := strings.CutPrefix(request.URL.Path, "/hls/")
 	stream, suffix, _ := strings.Cut(strings.TrimPrefix(path, streamsPathPrefix), "/")
-	exchange.Stream = strings.ToLower(stream)
+	exchange.Stream = NameRendition(strings.ToLower(stream), getRequestedRendition(request))
 	switch {
 	case isPlayer && request.Method == http.MethodDelete:
 		exchange.Kind = KindLeave
@@ -44,6 +44,9 @@ func parseRequest(request *http.Request) (Exchange, bool) {
 
 func (e *Exchange) parseHeaders(response *http.Response) {
 	e.Status = response.StatusCode
+	if rendition := response.Header[api.HeaderRendition]; rendition != nil {
+		e.ServedRendition = NameRendition(getStreamName(e.Stream), rendition[0])
+	}
 	switch header := response.Header; {
 	case e.Status == http.StatusOK && e.Kind == KindLive:
 		e.Number, e.Gap = parseNumber(header.Get(api.HeaderSegment)), parseGap(header)
@@ -79,9 +82,9 @@ func (e *Exchange) parseBody(body []byte, isComplete bool) {
 	}
 }
 
-// parseFileNumber returns the segment number in a reference such as "a/17.ts".
+// parseFileNumber returns the segment number in a reference such as "a/17.ts" or "a/low~17.ts".
 func parseFileNumber(reference string) uint64 {
-	name, _, _ := strings.Cut(reference[strings.LastIndexByte(reference, '/')+1:], ".")
+	name, _, _ := strings.Cut(reference[strings.LastIndexAny(reference, "/~")+1:], ".")
 	return parseNumber(name)
 }
 
@@ -95,7 +98,7 @@ func parseUpload(request *http.Request, segmentBody []byte, response *http.Respo
 	}
 	upload := Upload{
 		Timing:      timing,
-		Stream:      strings.ToLower(parts[0]),
+		Stream:      NameRendition(strings.ToLower(parts[0]), getRequestedRendition(request)),
 		BroadcastID: parts[2],
 		Index:       parseNumber(parts[4]),
 		Content:     IdentifyPart(segmentBody),

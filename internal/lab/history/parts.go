@@ -61,8 +61,8 @@ func (h *heldBytes) joinResponse(e *Exchange, body []byte, isComplete bool, trai
 		e.Status = 0
 		return
 	}
-	if h.stream != e.Stream || h.number != e.Number {
-		*h = heldBytes{stream: e.Stream, number: e.Number}
+	if stream := cmp.Or(e.ServedRendition, e.Stream); h.stream != stream || h.number != e.Number {
+		*h = heldBytes{stream: stream, number: e.Number}
 	}
 	if e.HasWrongPart = e.offset > len(h.body); !e.HasWrongPart && e.offset+len(body) >= len(h.body) {
 		e.HasWrongPart = !slices.Equal(h.body[e.offset:], body[:len(h.body)-e.offset])
@@ -88,8 +88,8 @@ func (h *heldBytes) joinBrokenBody(e *Exchange, body []byte) []byte {
 	if len(body) == 0 { // The client may have canceled it for another response.
 		return body
 	}
-	if h.stream != e.Stream || h.number != e.Number {
-		*h = heldBytes{stream: e.Stream, number: e.Number}
+	if stream := cmp.Or(e.ServedRendition, e.Stream); h.stream != stream || h.number != e.Number {
+		*h = heldBytes{stream: stream, number: e.Number}
 	}
 	if body = slices.Concat(h.body[:min(e.offset, len(h.body))], body); len(body) > len(h.body) {
 		h.body = body

@@ -73,7 +73,7 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 	var previous summaryRow
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
 		stream := s.streams[name]
-		if isLocal != nil && isLocal(name) {
+		if isLocal != nil && isLocal(getStreamName(name)) {
 			built.Aggregates.validateStream(name, stream, 0)
 			continue
 		}

@@ -205,7 +205,8 @@ func (p *Player) reloadPlaylist(ctx context.Context) error {
 		return fmt.Errorf("parse %s: %w", fetched.finalURL, err)
 	}
 	for index, listed := range media.Segments {
-		number, err := strconv.ParseUint(strings.TrimSuffix(path.Base(listed.URI), path.Ext(listed.URI)), 10, 64)
+		_, file := api.SplitSessionFile(path.Base(listed.URI))
+		number, err := strconv.ParseUint(strings.TrimSuffix(file, path.Ext(file)), 10, 64)
 		if err != nil {
 			return fmt.Errorf("parse the segment number of URI %q: %w", listed.URI, err)
 		}

@@ -22,6 +22,9 @@ const (
 // addEvents schedules the events that the viewers' schedules do not include. The methods of this
 // file run at a barrier.
 func (s *simulation) addEvents() {
+	if s.scenario.ListRenditions(&s.scenario.Streams[0]) != nil {
+		s.unmodeledEvents = append(s.unmodeledEvents, "lower_renditions")
+	}
 	for _, e := range s.scenario.Events {
 		s.hasFaults = s.hasFaults || e.IsFault()
 		switch e.Type {

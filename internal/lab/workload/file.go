@@ -51,6 +51,10 @@ type Background struct {
 	MeanWatchTime     time.Duration       `yaml:"mean_watch_time"`
 	MeanBroadcastTime time.Duration       `yaml:"mean_broadcast_time"`
 	SlowViewerShare   float64             `yaml:"slow_viewer_share"`
+	// LowerRenditions are the bitrates of each stream's further renditions, as descending shares of its own.
+	LowerRenditions []float64 `yaml:"lower_renditions"`
+	// MeanRenditionTime is how long a viewer on a reference link keeps a rendition.
+	MeanRenditionTime time.Duration `yaml:"mean_rendition_time"`
 }
 
 // EventType is the value of an event's type key.

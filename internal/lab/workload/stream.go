@@ -33,7 +33,12 @@ type Stream struct {
 }
 
 // GetSegmentBytes returns the full size of one segment.
-func (s Stream) GetSegmentBytes() int64 { return s.BitrateBps * int64(SegmentDuration/time.Second) / 8 }
+func (s Stream) GetSegmentBytes() int64 { return ComputeSegmentBytes(s.BitrateBps) }
+
+// ComputeSegmentBytes returns the size of a segment at bitrateBps.
+func ComputeSegmentBytes(bitrateBps int64) int64 {
+	return bitrateBps * int64(SegmentDuration/time.Second) / 8
+}
 
 func (s *Scenario) buildStreams(sizes []int) {
 	random := s.newRandom(sequenceStreams)

@@ -98,6 +98,7 @@ func (v *validator) checkBackground(background Background) {
 	v.checkWeights("background.viewer_weights", background.ViewerWeights)
 	v.checkRange("background.home_region_share", background.HomeRegionShare, 0, 1)
 	v.checkRange("background.slow_viewer_share", background.SlowViewerShare, 0, 1)
+	v.checkRenditions(background)
 	for bitrate := range background.BitrateShares {
 		v.checkRange("background.bitrates_mbps", bitrate, 0.01, v.file.Fleet.ServerCapacityMbps)
 	}

@@ -36,6 +36,8 @@ type fixture struct {
 	members    []cluster.Member
 	notice     raid.Notice
 	admittedAt time.Time
+	// declared and measured are the renditions of each snapshot.
+	declared, measured segment.Renditions
 
 	mu         sync.Mutex // Guards the fields below.
 	saved      []*segment.Segment
@@ -147,7 +149,7 @@ func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	newest := *f.saved[len(f.saved)-1]
 	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
-		Location: cluster.StreamLocation{BitrateBps: 6e6}, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed, Open: f.open,
+		Location: cluster.StreamLocation{BitrateBps: 6e6, Renditions: f.declared}, MeasuredRenditions: f.measured, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed, Open: f.open,
 		EndProvenAt: time.Now().Add(-f.proofAge),
 	}, nil
 }

@@ -3,10 +3,10 @@ package load
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
@@ -24,9 +24,8 @@ type broadcaster struct {
 	stream  *workload.Stream
 	fetcher *fetcher
 	// transport records each upload in the history.
-	transport    http.RoundTripper
-	requestCount atomic.Int64
-	partAttempts attemptCounter
+	transport http.RoundTripper
+	attempts  attemptCounter
 }
 
 func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *fetcher) {
@@ -85,17 +84,13 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, series ui
 	w := b.worker
 	publisher, err := client.NewPublisher(client.PublisherOptions{
 		URLs: b.listDirectoryURLs(), Stream: b.stream.Name, Key: key, BitrateBps: w.plan.ShrinkSize(b.stream.BitrateBps),
-		Transport: b, OnRetry: func(cause error) { w.meter.recordRetry("upload", cause) },
+		Renditions: b.declareRenditions(), Transport: b, OnRetry: func(cause error) { w.meter.recordRetry("upload", cause) },
 	})
 	if err != nil {
 		w.meter.recordError("create publisher", err)
 		return
 	}
-	if w.plan.Access.Parts {
-		b.publishParts(ctx, publisher, series)
-	} else {
-		b.publishWholeSegments(ctx, publisher, series)
-	}
+	b.publishEncodings(ctx, publisher, series)
 	if ctx.Err() == nil && w.clock.SleepUntil(ctx, b.stream.EndAt) {
 		if err := publisher.Close(ctx); err != nil && ctx.Err() == nil {
 			w.meter.recordError("end broadcast", err)
@@ -103,38 +98,36 @@ func (b *broadcaster) publishSegments(ctx context.Context, key string, series ui
 	}
 }
 
-func (b *broadcaster) publishWholeSegments(ctx context.Context, publisher *client.Publisher, series uint32) {
-	w := b.worker
-	fullBytes := b.stream.GetSegmentBytes()
-	body := linksim.BodySpec{Series: series, Bytes: int(w.plan.ShrinkSize(fullBytes)), FullBytes: int(fullBytes)}
+func (b *broadcaster) publishWholeSegments(ctx context.Context, encoded encoding) {
+	w, series, fullBytes := b.worker, encoded.series, encoded.segmentBytes
+	body := linksim.BodySpec{Series: series, Bytes: max(int(w.plan.ShrinkSize(fullBytes)), linksim.MinBodyBytes), FullBytes: int(fullBytes)}
 	for at := w.plan.ComputeEncodingTime(series, 0); at < b.stream.EndAt; at = w.plan.ComputeEncodingTime(series, body.Index) {
 		if !w.clock.SleepUntil(ctx, at) {
 			return
 		}
-		b.publishSegment(ctx, publisher, at, body)
+		b.publishSegment(ctx, encoded, at, body)
 		body.Index++
 	}
 }
 
-func (b *broadcaster) publishSegment(ctx context.Context, publisher *client.Publisher, completedAt time.Duration, body linksim.BodySpec) {
+func (b *broadcaster) publishSegment(ctx context.Context, encoded encoding, completedAt time.Duration, body linksim.BodySpec) {
 	w := b.worker
-	b.requestCount.Store(0)
 	startedAt := w.clock.GetElapsed()
-	number, err := publisher.PublishSegment(ctx, client.Segment{
-		Body: linksim.GenerateBody(body), Duration: workload.SegmentDuration, CompletedAt: w.clock.ConvertToTime(completedAt),
+	number, err := encoded.PublishSegment(ctx, client.Segment{
+		Index: uint64(body.Index), Body: linksim.GenerateBody(body), Duration: workload.SegmentDuration, CompletedAt: w.clock.ConvertToTime(completedAt),
 	})
 	if err != nil && ctx.Err() != nil {
 		return
 	}
-	if b.recordOutcome(startedAt, body, b.requestCount.Load() > 1, err); err == nil {
-		b.recordSegment(number, completedAt)
+	if b.recordOutcome(startedAt, body, b.attempts.takeCount(encoded.rendition, "") > 1, err); err == nil {
+		b.recordSegment(encoded.rendition, number, completedAt)
 	}
 }
 
 // recordSegment follows the acknowledgement that makes number whole.
-func (b *broadcaster) recordSegment(number uint64, completedAt time.Duration) {
-	b.worker.recorder.RecordEncoding(b.stream.Name, number, b.worker.clock.ConvertToTime(completedAt))
-	b.fetcher.scheduleFetches(b.index, number)
+func (b *broadcaster) recordSegment(rendition string, number uint64, completedAt time.Duration) {
+	b.worker.recorder.RecordEncoding(history.NameRendition(b.stream.Name, rendition), number, b.worker.clock.ConvertToTime(completedAt))
+	b.fetcher.scheduleFetches(b.index, rendition, number)
 }
 
 // recordOutcome measures the upload of a segment or a part that has just ended.
@@ -155,8 +148,7 @@ func (b *broadcaster) recordOutcome(startedAt time.Duration, body linksim.BodySp
 
 // RoundTrip counts the attempts of the upload in progress.
 func (b *broadcaster) RoundTrip(request *http.Request) (*http.Response, error) {
-	b.requestCount.Add(1)
-	b.partAttempts.addRequest(request.URL.Path)
+	b.attempts.addRequest(request.URL)
 	response, err := b.transport.RoundTrip(request)
 	b.worker.meter.recordExchange(request, response)
 	return response, err

@@ -6,9 +6,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
@@ -36,13 +38,13 @@ type fetcher struct {
 
 // scheduleFetches fetches a sample of the segments at a random age. A segment of a stream that an
 // event selects is always fetched, and once more as late as the window and the run allow.
-func (f *fetcher) scheduleFetches(stream int, number uint64) {
+func (f *fetcher) scheduleFetches(stream int, rendition string, number uint64) {
 	w := f.worker
 	now, isSelected := w.clock.GetElapsed(), w.scenario.Streams[stream].Selected
 	scheduleFetch := func(at time.Duration) {
 		w.clients.Go(func() {
 			if at < w.plan.GetEndTime() && w.clock.SleepUntil(f.ctx, at) {
-				fetch := history.Fetch{Stream: w.scenario.Streams[stream].Name, Number: number}
+				fetch := history.Fetch{Stream: history.NameRendition(w.scenario.Streams[stream].Name, rendition), Number: number}
 				if f.fetchSegment(fetch); w.plan.Access.Parts {
 					fetch.IsPart, fetch.Part = true, rand.N(linksim.PartsPerSegment)
 					f.fetchSegment(fetch)
@@ -60,13 +62,13 @@ func (f *fetcher) scheduleFetches(stream int, number uint64) {
 }
 
 // schedulePartFetches fetches each part of a segment that its broadcaster could not complete, once the cluster has recovered.
-func (f *fetcher) schedulePartFetches(stream int, number uint64) {
+func (f *fetcher) schedulePartFetches(stream int, rendition string, number uint64) {
 	w := f.worker
 	at := min(w.clock.GetElapsed()+FetchRetryTime, w.scenario.Duration)
 	for part := range linksim.PartsPerSegment {
 		w.clients.Go(func() {
 			if w.clock.SleepUntil(f.ctx, at) {
-				f.fetchSegment(history.Fetch{Stream: w.scenario.Streams[stream].Name, Number: number, IsPart: true, Part: part})
+				f.fetchSegment(history.Fetch{Stream: history.NameRendition(w.scenario.Streams[stream].Name, rendition), Number: number, IsPart: true, Part: part})
 			}
 		})
 	}
@@ -79,9 +81,13 @@ func (f *fetcher) fetchSegment(fetch history.Fetch) {
 	connection := wire.NewTransport(w.newDialer(region, linksim.ReferenceRateBps))
 	defer connection.Close()
 	httpClient := &http.Client{Transport: connection}
-	path, identifyBody := fmt.Sprintf("/v1/streams/%s/segments/%d", fetch.Stream, fetch.Number), history.IdentifyContent
+	stream, rendition, hasRendition := strings.Cut(fetch.Stream, "/")
+	path, identifyBody := fmt.Sprintf("/v1/streams/%s/segments/%d", stream, fetch.Number), history.IdentifyContent
 	if fetch.StartedAt = w.clock.GetTime(); fetch.IsPart {
 		path, identifyBody = fmt.Sprintf("%s/parts/%d", path, fetch.Part), history.IdentifyPart
+	}
+	if hasRendition {
+		path += "?" + api.QueryRendition + "=" + rendition
 	}
 	deadline := w.clock.GetElapsed() + FetchRetryTime
 	for attempt := 0; ; attempt++ {

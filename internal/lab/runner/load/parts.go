@@ -3,11 +3,13 @@ package load
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
@@ -19,14 +21,18 @@ func (w *worker) computePartTime(series, index uint32) time.Duration {
 	return max(w.plan.ComputeEncodingTime(series, 0), w.plan.ComputeEncodingTime(series, segmentIndex)-remainingTime)
 }
 
-// attemptCounter counts the requests of each part that has no result yet, by the end of their path.
+// attemptCounter counts the requests of each upload that has no result yet. Its key is the rendition, and for a part the end of the path.
 type attemptCounter struct {
 	mu     sync.Mutex
 	counts map[string]int
 }
 
-func (c *attemptCounter) addRequest(path string) {
-	if _, key, _ := strings.Cut(path, "/segments/"); strings.Contains(key, "/parts/") {
+func (c *attemptCounter) addRequest(target *url.URL) {
+	if _, suffix, isUpload := strings.Cut(target.Path, "/segments/"); isUpload {
+		if !strings.Contains(suffix, "/parts/") {
+			suffix = ""
+		}
+		key := target.Query().Get(api.QueryRendition) + "/" + suffix
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.counts == nil {
@@ -36,16 +42,16 @@ func (c *attemptCounter) addRequest(path string) {
 	}
 }
 
-func (c *attemptCounter) takeCount(segmentIndex uint32, part int) int {
-	key := fmt.Sprintf("%d/parts/%d", segmentIndex, part)
+func (c *attemptCounter) takeCount(rendition, suffix string) int {
+	key := rendition + "/" + suffix
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer delete(c.counts, key)
 	return c.counts[key]
 }
 
-func (b *broadcaster) publishParts(ctx context.Context, publisher *client.Publisher, series uint32) {
-	w := b.worker
+func (b *broadcaster) publishParts(ctx context.Context, encoded encoding) {
+	w, series := b.worker, encoded.series
 	ctx, cancel := context.WithCancel(ctx)
 	var encoder sync.WaitGroup
 	defer encoder.Wait()
@@ -53,14 +59,14 @@ func (b *broadcaster) publishParts(ctx context.Context, publisher *client.Publis
 	parts := make(chan client.Part)
 	encoder.Go(func() {
 		defer close(parts)
-		b.encodeParts(ctx, series, parts)
+		b.encodeParts(ctx, encoded, parts)
 	})
 	var openNumber uint64
-	err := publisher.PublishParts(ctx, parts, func(result client.PartResult) {
+	err := encoded.PublishParts(ctx, parts, func(result client.PartResult) {
 		body, _ := linksim.ParseBodyHeader(result.Part.Body)
 		segmentIndex, part, _ := linksim.SplitPartIndex(body.Index)
 		if result.Err != nil && openNumber != 0 { // A viewer may have got more of this segment than was acknowledged.
-			b.fetcher.schedulePartFetches(b.index, openNumber)
+			b.fetcher.schedulePartFetches(b.index, encoded.rendition, openNumber)
 		}
 		if openNumber = result.Number; result.Part.IsLast {
 			openNumber = 0
@@ -69,9 +75,9 @@ func (b *broadcaster) publishParts(ctx context.Context, publisher *client.Publis
 			return
 		}
 		completedAt := w.computePartTime(series, body.Index)
-		b.recordOutcome(completedAt, body, b.partAttempts.takeCount(segmentIndex, part) > 1, result.Err)
+		b.recordOutcome(completedAt, body, b.attempts.takeCount(encoded.rendition, fmt.Sprintf("%d/parts/%d", segmentIndex, part)) > 1, result.Err)
 		if result.Err == nil && result.Part.IsLast {
-			b.recordSegment(result.Number, completedAt)
+			b.recordSegment(encoded.rendition, result.Number, completedAt)
 		}
 	})
 	if err != nil && ctx.Err() == nil {
@@ -79,8 +85,8 @@ func (b *broadcaster) publishParts(ctx context.Context, publisher *client.Publis
 	}
 }
 
-func (b *broadcaster) encodeParts(ctx context.Context, series uint32, parts chan<- client.Part) {
-	w, fullBytes := b.worker, b.stream.GetSegmentBytes()/linksim.PartsPerSegment
+func (b *broadcaster) encodeParts(ctx context.Context, encoded encoding, parts chan<- client.Part) {
+	w, series, fullBytes := b.worker, encoded.series, encoded.segmentBytes/linksim.PartsPerSegment
 	body := linksim.BodySpec{Series: series, Bytes: max(int(w.plan.ShrinkSize(fullBytes)), linksim.MinBodyBytes), FullBytes: int(fullBytes)}
 	for segmentIndex := uint32(0); w.plan.ComputeEncodingTime(series, segmentIndex) < b.stream.EndAt; segmentIndex++ {
 		for part := range linksim.PartsPerSegment {
@@ -89,7 +95,7 @@ func (b *broadcaster) encodeParts(ctx context.Context, series uint32, parts chan
 			if !w.clock.SleepUntil(ctx, completedAt) {
 				return
 			}
-			content := client.Segment{Body: linksim.GenerateBody(body), Duration: client.DefaultPartDuration, CompletedAt: w.clock.ConvertToTime(completedAt)}
+			content := client.Segment{Index: uint64(segmentIndex), Body: linksim.GenerateBody(body), Duration: client.DefaultPartDuration, CompletedAt: w.clock.ConvertToTime(completedAt)}
 			select {
 			case parts <- client.Part{Segment: content, IsIndependent: part == 0, IsLast: part == linksim.PartsPerSegment-1}:
 			case <-ctx.Done():

@@ -59,8 +59,12 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	w.meter.recordLag(schedule.JoinAt)
 	stream := &w.scenario.Streams[schedule.Stream]
 	rateBps := int64(linksim.ReferenceRateBps)
+	isHLS := w.plan.Access.IsHLSViewer(schedule.Index)
+	var rendition string // With one, the link of a slow viewer is adequate.
 	if schedule.Slow {
-		rateBps = stream.BitrateBps / 2
+		if rateBps = stream.BitrateBps / 2; !isHLS {
+			rendition = selectAdequateRendition(w.scenario.ListRenditions(stream), rateBps)
+		}
 	}
 	w.meter.audienceSize.Add(1)
 	session := &viewerSession{worker: w, schedule: schedule, switches: schedule.Switches, displacingEvent: workload.None}
@@ -73,18 +77,17 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	if schedule.Origin == workload.OriginInitial {
 		connection.Shared = w.rampConnections
 	}
-	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow})
+	record := w.recorder.NewViewer(history.ViewerInfo{ID: plan.GetViewerID(schedule), Region: schedule.Region, SlowLink: schedule.Slow && rendition == ""})
 	defer record.Close()
 	session.connection, session.transport = connection, record.WrapTransport(connection)
 	session.beginJoin(schedule.JoinAt, schedule.Stream, schedule.Origin == workload.OriginRaid)
-	isHLS := w.plan.Access.IsHLSViewer(schedule.Index)
 	if !isHLS {
 		session.announcedRaid = findAnnouncedRaid(w.scenario, schedule)
 	}
 	options := client.ViewerOptions{
 		DirectoryURLs: w.directories.GetURLs(schedule.Region, schedule.Index), FollowRaids: session.announcedRaid != nil,
 		Stream: stream.Name, Region: w.scenario.Regions[schedule.Region].Name, Transport: session, OnRetry: session.observeRetry,
-		ExactJoins: w.plan.Access.ExactJoins,
+		ExactJoins: w.plan.Access.ExactJoins, Rendition: rendition,
 	}
 	if w.plan.Access.Parts && !isHLS {
 		options.OnPart = session.observePart
@@ -221,8 +224,9 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	w := s.worker
 	now := w.clock.GetElapsed()
 	stream, shards := &w.scenario.Streams[s.stream], w.shards[s.stream]
+	fullBytes, name := s.observeRendition(delivery)
 	measured := measuredDelivery{
-		at: now, fullBytes: stream.GetSegmentBytes(), skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
+		at: now, fullBytes: fullBytes, skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
 	// The segments that existed when the viewer arrived say nothing about the cluster's lag.
 	if body, isSynthetic := linksim.ParseFirstHeader(delivery.Body); isSynthetic && !s.isJoining && !s.schedule.Slow {
@@ -233,7 +237,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	}
 	// Only the broadcaster's worker knows when a segment was saved. Its viewers stand for all shards.
 	if shards.GetHome() == w.config.Index && measured.encoderLag > 0 {
-		if availableAt, found := w.recorder.GetAvailableAt(stream.Name, delivery.Number); found {
+		if availableAt, found := w.recorder.GetAvailableAt(name, delivery.Number); found {
 			measured.lag, measured.lagWeight = now-w.clock.ConvertToElapsed(availableAt), int64(shards.Count)
 		}
 	}

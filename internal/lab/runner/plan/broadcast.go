@@ -18,9 +18,18 @@ func (p *Plan) GetBroadcastSeries(stream, restartEvent int) uint32 {
 	return uint32(stream + (restartEvent-workload.None)*len(p.Scenario.Streams))
 }
 
+// renditionShift is the position of a rendition's index in a series.
+const renditionShift = 29
+
+// GetRenditionSeries returns the series of the rendition with index in the broadcast with series.
+func GetRenditionSeries(series uint32, index int) uint32 {
+	return series | uint32(index)<<renditionShift
+}
+
 // ComputeEncodingTime returns when the encoder completes a segment, so every worker can derive that
 // from a body. Segments after the first have their stream's phase.
 func (p *Plan) ComputeEncodingTime(series, index uint32) time.Duration {
+	series &= 1<<renditionShift - 1
 	streamIndex, restartEvent := int(series)%len(p.Scenario.Streams), int(series)/len(p.Scenario.Streams)+workload.None
 	stream := &p.Scenario.Streams[streamIndex]
 	startAt := stream.StartAt
