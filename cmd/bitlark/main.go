@@ -21,6 +21,7 @@ type commands struct {
 	Dev            DevCommand            `cmd:"" help:"Run a whole cluster on loopback, with a demo broadcast."`
 	Publish        PublishCommand        `cmd:"" help:"Publish MPEG-TS from standard input, or a test pattern."`
 	Watch          WatchCommand          `cmd:"" help:"Receive a live stream."`
+	Record         RecordCommand         `cmd:"" help:"Archive streams or a clip as HLS, in a directory or an S3 bucket."`
 	Key            KeyCommand            `cmd:"" help:"Create a stream key, and revoke the earlier one."`
 	Access         AccessCommand         `cmd:"" help:"Make a stream private or public."`
 	Sign           SignCommand           `cmd:"" help:"Sign a playback URL of a private stream."`

@@ -19,8 +19,11 @@ func WriteValue(path string, value any) error {
 	return replaceFile(path, appendChecksum(content))
 }
 
-func replaceFile(path string, content []byte) error {
-	if err := ioutil.WriteAndSyncFile(path+".tmp", content, 0o600); err != nil {
+func replaceFile(path string, content []byte) error { return ReplaceFile(path, content, 0o600) }
+
+// ReplaceFile replaces the file at path atomically and durably with content.
+func ReplaceFile(path string, content []byte, mode os.FileMode) error {
+	if err := ioutil.WriteAndSyncFile(path+".tmp", content, mode); err != nil {
 		return err
 	}
 	if err := os.Rename(path+".tmp", path); err != nil {

@@ -41,8 +41,10 @@ func TestRestoreKeepsTheLatestAccess(t *testing.T) {
 func TestRecordHasAChangeOfAccessThatItsWriterHasMissed(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
-	requireSuccess(t, etcd.StartClient(t, newMember("a")).SetStreamAccess(t.Context(), "s", true))
-	outdated := newClient(t, etcd.NewOptions(t, newMember("b"))) // It does not run, so its table stays empty.
+	writer, options := etcd.StartClient(t, newMember("a")), etcd.NewOptions(t, newMember("b"))
+	requireSuccess(t, writer.SetStreamAccess(t.Context(), "s", true))
+	options.Position = writer.GetPosition()
+	outdated := newClient(t, options) // It does not run, so its table stays empty.
 	swapRecord(t, outdated, metadata.StreamRecord{Stream: "s", Live: true, Epoch: 1})
 	if stored, err := outdated.GetStream(t.Context(), "s"); !stored.Access.IsPrivate() {
 		t.Errorf("record = %+v, %v; expected a private one", stored, err)

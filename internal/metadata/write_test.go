@@ -35,6 +35,9 @@ func listStreamCommands() map[string]streamCommand {
 		"takedown": func(ctx context.Context, client *metadata.Client, stream string) error {
 			return client.TakeDownStream(ctx, stream, ownership.BuildTakedownRecord)
 		},
+		"access": func(ctx context.Context, client *metadata.Client, stream string) error {
+			return client.SetStreamAccess(ctx, stream, true)
+		},
 		"raid": func(ctx context.Context, client *metadata.Client, stream string) error {
 			return client.StoreRaid(ctx, stream, api.Raid{To: "target"}, time.Hour)
 		},
@@ -73,7 +76,7 @@ func writeStreams(t *testing.T, h *replayHarness, client *metadata.Client) {
 		revocation, err := client.ReadRevocation(ctx, stream)
 		return errors.Join(err, client.ConfirmTakedown(ctx, revocation))
 	}
-	for _, step := range strings.Fields("key swap cancel raid cancel raid raid key takedown confirm key swap retire swap takedown takedown key") {
+	for _, step := range strings.Fields("key swap access cancel raid cancel raid raid key takedown confirm key swap retire swap access takedown takedown key") {
 		if command := commands[step]; command != nil {
 			requireSuccess(t, command(t.Context(), client, "s"))
 		} else {
