@@ -78,14 +78,32 @@ func readDelivery(response *http.Response, prefix []byte, body *bodyReader) (Del
 		return Delivery{}, err
 	}
 	body.number, body.rendition = delivery.Number, delivery.Rendition
-	if delivery.Body, err = readSegmentBody(body, prefix); err != nil {
+	content, err := readSegmentBody(body, prefix)
+	if err != nil {
 		return Delivery{}, fmt.Errorf("read segment %d: %w", delivery.Number, err)
 	}
-	delivery.Digest = sha256.Sum256(delivery.Body)
-	if !strings.Contains(getHeader(response.Header, api.HeaderDigest), api.FormatDigest(delivery.Digest)) {
-		return Delivery{}, fmt.Errorf("segment %d: %w", delivery.Number, ErrDigestMismatch)
+	if err := delivery.setVerifiedBody(content, getHeader(response.Header, api.HeaderDigest)); err != nil {
+		return Delivery{}, err
 	}
 	return delivery, nil
+}
+
+// setVerifiedBody returns ErrDigestMismatch unless digestField, the value of api.HeaderDigest, has the digest of body.
+func (d *Delivery) setVerifiedBody(body []byte, digestField string) error {
+	if d.Body, d.Digest = body, sha256.Sum256(body); !strings.Contains(digestField, api.FormatDigest(d.Digest)) {
+		return fmt.Errorf("segment %d: %w", d.Number, ErrDigestMismatch)
+	}
+	return nil
+}
+
+// parseOffset returns the api.HeaderOffset of a response to a viewer that holds heldBytes of its segment.
+func parseOffset(header http.Header, heldBytes int) (int, error) {
+	text := getHeader(header, api.HeaderOffset)
+	offset, err := strconv.Atoi(text)
+	if err != nil || offset < 0 || offset > heldBytes {
+		return 0, fmt.Errorf("%s header is %q, expected 0 to %d", api.HeaderOffset, text, heldBytes)
+	}
+	return offset, nil
 }
 
 func readSegmentBody(body *bodyReader, prefix []byte) ([]byte, error) {

@@ -3,14 +3,11 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -105,9 +102,9 @@ func (a *attempt) readStreamedBody(response *http.Response) (delivery Delivery, 
 	v.lastTransfer = api.TransferReport{} // The time of this body measures the encoder. The server keeps the last report.
 	v.mu.Unlock()
 
-	offset, err := strconv.Atoi(getHeader(response.Header, api.HeaderOffset))
-	if err != nil || offset < 0 || offset > len(body) {
-		return Delivery{}, false, fmt.Errorf("%s header is %q, expected 0 to %d", api.HeaderOffset, getHeader(response.Header, api.HeaderOffset), len(body))
+	offset, err := parseOffset(response.Header, len(body))
+	if err != nil {
+		return Delivery{}, false, err
 	}
 	if offset < len(body) { // A concurrent attempt has brought these bytes.
 		_, err = io.CopyN(io.Discard, response.Body, int64(len(body)-offset))
@@ -130,11 +127,11 @@ func (a *attempt) readStreamedBody(response *http.Response) (delivery Delivery, 
 	if digest == "" {
 		return Delivery{}, false, nil
 	}
-	if delivery.Body, delivery.Digest = body, sha256.Sum256(body); !strings.Contains(digest, api.FormatDigest(delivery.Digest)) {
+	if err := delivery.setVerifiedBody(body, digest); err != nil {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.partial = partialSegment{}
-		return Delivery{}, false, fmt.Errorf("segment %d: %w", delivery.Number, ErrDigestMismatch)
+		return Delivery{}, false, err
 	}
 	return delivery, true, nil
 }

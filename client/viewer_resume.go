@@ -2,9 +2,7 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -16,13 +14,13 @@ import (
 func (a *attempt) readWholeBody(response *http.Response) (Delivery, error) {
 	v := a.viewer
 	var prefix []byte
-	if text := getHeader(response.Header, api.HeaderOffset); text != "" {
+	if response.Header[api.HeaderOffset] != nil {
 		v.mu.Lock()
 		prefix = v.partial.body[:v.getOffset()]
 		v.mu.Unlock()
-		offset, err := strconv.Atoi(text)
-		if err != nil || offset < 0 || offset > len(prefix) {
-			return Delivery{}, fmt.Errorf("%s header is %q, expected 0 to %d", api.HeaderOffset, text, len(prefix))
+		offset, err := parseOffset(response.Header, len(prefix))
+		if err != nil {
+			return Delivery{}, err
 		}
 		prefix = prefix[:offset]
 	}
