@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -64,6 +65,8 @@ type streamIndex struct {
 
 	sessions  map[uint64]progress // By viewer ID.
 	playlists map[playlistKey][]byte
+	// sharedSegments is the latest result of collectSegments for a playlist.
+	sharedSegments []segment.Info
 
 	// newest and changed are from the latest snapshot. seenBy holds the viewers of markSeen whose
 	// playlist has listed newest.
@@ -132,6 +135,18 @@ func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint6
 	}
 	slices.Reverse(infos)
 	return infos, hasHole
+}
+
+// shareSegments is collectSegments without a maxCount. All sessions share the result, which is read-only: a copy
+// for each reload was most of a server's garbage.
+func (i *streamIndex) shareSegments(newest *segment.Segment, firstNumber uint64) (infos []segment.Info, hasHole bool) {
+	firstNumber = max(firstNumber, newest.WindowStart, i.expiredBelow)
+	if shared := i.sharedSegments; len(shared) > 0 && shared[len(shared)-1].Number == newest.Number && shared[0].Number <= firstNumber {
+		start := sort.Search(len(shared)-1, func(index int) bool { return shared[index].Number >= firstNumber })
+		return slices.Clip(shared[start:]), false
+	}
+	i.sharedSegments, hasHole = i.collectSegments(newest, firstNumber, maxListedCount)
+	return slices.Clip(i.sharedSegments), hasHole
 }
 
 // listInitialSegments returns the segments with which a new session starts. They end with the newest of

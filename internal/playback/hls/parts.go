@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -25,12 +24,8 @@ const (
 )
 
 // parsePartTarget returns 0 for a missing or malformed value.
-func parsePartTarget(sessionURL *url.URL) time.Duration {
-	milliseconds, err := strconv.ParseUint(sessionURL.Query().Get(queryPartTarget), 10, 16)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(milliseconds) * time.Millisecond
+func parsePartTarget(query url.Values) time.Duration {
+	return time.Duration(parseQueryNumber(query, queryPartTarget, 16)) * time.Millisecond
 }
 
 // partList has the parts of a playlist. The zero value is that of a playlist without parts.

@@ -46,6 +46,8 @@ type sessionPath struct {
 	partTarget time.Duration
 	// isChromium is true for Chromium's own player, by the request's headers.
 	isChromium bool
+	// query is that of the request, and read-only.
+	query url.Values
 }
 
 // getStartNumber returns the oldest segment that counts for the session's target duration. With 0, all count.
@@ -75,8 +77,10 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	}
 	path := sessionPath{stream: stream, region: request.PathValue("region")}
 	path.rendition, _ = api.SplitSessionFile(request.PathValue("file"))
-	if err := segment.ValidateRenditionName(path.rendition); path.rendition != "" && err != nil {
-		return sessionPath{}, token.Claims{}, api.NewInvalidRequest("%v", err)
+	if path.rendition != "" {
+		if err := segment.ValidateRenditionName(path.rendition); err != nil {
+			return sessionPath{}, token.Claims{}, api.NewInvalidRequest("%v", err)
+		}
 	}
 	path.key = cluster.FormatReplicaKey(stream, path.rendition)
 	path.token, path.signature = api.SplitTokenAndSignature(request)
@@ -88,15 +92,26 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 		return sessionPath{}, token.Claims{}, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
 			"the token in the path is not valid for stream %s; open /hls/%s/index.m3u8", stream, stream)
 	}
-	path.viewerID, path.targetDuration = claims.ViewerID, parseTargetDuration(request.URL)
-	path.startNumber, path.isChromium = parseStartNumber(request.URL), isChromiumPlayer(request)
-	path.partTarget = parsePartTarget(request.URL)
+	if request.URL.RawQuery != "" {
+		path.query = request.URL.Query()
+	}
+	path.viewerID, path.targetDuration = claims.ViewerID, time.Duration(parseQueryNumber(path.query, queryTargetDuration, 8))*time.Second
+	path.startNumber, path.isChromium = parseQueryNumber(path.query, queryStartNumber, 64), isChromiumPlayer(request)
+	path.partTarget = parsePartTarget(path.query)
 	return path, claims, nil
+}
+
+// parseQueryNumber returns 0 for a missing or malformed value, and the largest number of bitSize bits for a larger one.
+func parseQueryNumber(query url.Values, name string, bitSize int) (number uint64) {
+	if text := query.Get(name); text != "" { // An error would allocate.
+		number, _ = strconv.ParseUint(text, 10, bitSize)
+	}
+	return number
 }
 
 // newSessionRequest takes a missing or malformed hop count in query as 0.
 func newSessionRequest(stream, signedToken, region string, query url.Values) delivery.SessionRequest {
-	hops, _ := strconv.ParseUint(query.Get(api.QueryHops), 10, 8)
+	hops := parseQueryNumber(query, api.QueryHops, 8)
 	return delivery.SessionRequest{
 		Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale), IsPlayer: true,
 	}

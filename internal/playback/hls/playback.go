@@ -177,7 +177,7 @@ func (s *Service) finishRequest(writer http.ResponseWriter, request *http.Reques
 	}
 	writer.Header().Set("Location", buildRedirectURL(redirect, resource, buildPath(redirect.Token), request.URL.Query()))
 	writer.Header().Set(api.HeaderRedirectReason, redirect.Reason)
-	if redirect.Moved && resource == resourcePlaylist && parsePartTarget(request.URL) == 0 { // Each reload of parts has another URL.
+	if redirect.Moved && resource == resourcePlaylist && parsePartTarget(request.URL.Query()) == 0 { // Each reload of parts has another URL.
 		// Only a cacheable 301 makes hls.js, Chromium and GStreamer stay at the target. Each
 		// target URL has a new token, so cached redirects cannot form a loop.
 		writer.Header().Set("Cache-Control", "private, max-age=86400")

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/replica"
@@ -55,7 +56,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	}
 	// A viewer that has been admitted anew may have had later playlists elsewhere, so previous has only lower bounds.
 	hasPrevious = hasPrevious && !previous.listedAt.Before(admittedAt)
-	infos, hasHole := index.collectSegments(newest, max(path.firstNumber, previous.firstNumber), maxListedCount)
+	infos, hasHole := index.shareSegments(newest, max(path.firstNumber, previous.firstNumber))
 	listed := mediaPlaylist{rendition: path.rendition, infos: infos, hasEnded: snapshot.IsFinal}
 	start, isLongEnough := listed.slideStart(path)
 	switch {
@@ -80,6 +81,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	}
 	skips := previous.skips
 	if path.isChromium {
+		listed.infos = slices.Clone(listed.infos)
 		removeProgramTimes(listed.infos)
 	}
 	if path.isChromium && !isMP4(newest.Info) { // Chromium closes a gap in fMP4 timestamps by itself.

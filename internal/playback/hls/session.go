@@ -56,7 +56,7 @@ func (s *Service) handleSessionFile(writer http.ResponseWriter, request *http.Re
 	path, _, err := parseSessionPath(request, s.options.Signer)
 	var directive reloadDirective
 	if err == nil && request.URL.RawQuery != "" && parseFileName(request.PathValue("file")).resource == resourcePlaylist {
-		directive = parseReloadDirective(request.URL.Query(), path.partTarget != 0 && path.firstNumber != 0 && !path.isChromium)
+		directive = parseReloadDirective(path.query, path.partTarget != 0 && path.firstNumber != 0 && !path.isChromium)
 		directive.awaited.Rendition = path.rendition
 	}
 	if directive.awaited.MediaSequence != 0 {
@@ -128,7 +128,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		holdTime = playlistHoldTime
 	}
 	ctx, receivedAt := request.Context(), time.Now()
-	viewer := newSessionRequest(path.stream, path.token, path.region, request.URL.Query())
+	viewer := newSessionRequest(path.stream, path.token, path.region, path.query)
 	viewer.BlockedAt, viewer.Rendition = directive.blockedAt, path.rendition
 	respond := func(session Session) error {
 		switch path.key = session.GetReplicaKey(); file.resource {

@@ -14,15 +14,6 @@ const queryTargetDuration = "target_duration"
 // queryStartNumber carries sessionPath.startNumber, which selects the segments that count for the target duration.
 const queryStartNumber = "start"
 
-// parseStartNumber returns 0 for a missing or malformed value.
-func parseStartNumber(sessionURL *url.URL) uint64 {
-	number, err := strconv.ParseUint(sessionURL.Query().Get(queryStartNumber), 10, 64)
-	if err != nil {
-		return 0
-	}
-	return number
-}
-
 // formatQuery returns the query of the session's playlist and steering manifest. A rewind session has no parts.
 func (p sessionPath) formatQuery() string {
 	switch {
@@ -32,12 +23,6 @@ func (p sessionPath) formatQuery() string {
 		return "?" + queryStartNumber + "=" + strconv.FormatUint(p.startNumber, 10)
 	}
 	return ""
-}
-
-// parseTargetDuration returns 0 for a missing or malformed value.
-func parseTargetDuration(playlistURL *url.URL) time.Duration {
-	seconds, _ := strconv.ParseUint(playlistURL.Query().Get(queryTargetDuration), 10, 8)
-	return time.Duration(seconds) * time.Second
 }
 
 // setTargetDuration adds targetDuration, unless it is 0, to the query of playlistURL, which a redirect copies.
