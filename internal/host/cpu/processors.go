@@ -37,12 +37,13 @@ func (q *Queue) RequestProcessors() { notify.SendSignal(q.delayed) }
 
 // ScaleProcessors sets GOMAXPROCS to 1 while that is enough, until ctx ends. With a second processor, each
 // goroutine that becomes runnable wakes a thread, which rarely finds work (journal/background-cost.md).
+// A garbage collection on one processor would delay every request for up to 100 ms (journal/remaining-join-targets.md).
 func (q *Queue) ScaleProcessors(ctx context.Context) error {
-	q.scaleProcessors(ctx, ReadUsedTime, setProcessors)
+	q.scaleProcessors(ctx, ReadUsedTime, newCollectionForecast().isCollectionNear, setProcessors)
 	return nil
 }
 
-func (q *Queue) scaleProcessors(ctx context.Context, readCPUTime func() time.Duration, setProcessors func(needsAll bool)) {
+func (q *Queue) scaleProcessors(ctx context.Context, readCPUTime func() time.Duration, isCollectionNear func() bool, setProcessors func(needsAll bool)) {
 	defer setProcessors(true)
 	timer := time.NewTimer(sampleInterval)
 	defer timer.Stop()
@@ -54,7 +55,7 @@ func (q *Queue) scaleProcessors(ctx context.Context, readCPUTime func() time.Dur
 			return
 		case <-q.delayed:
 		case <-timer.C:
-			needsAll = float64(readCPUTime()-cpuTime) > maxSingleProcessorUse*float64(time.Since(startedAt))
+			needsAll = isCollectionNear() || float64(readCPUTime()-cpuTime) > maxSingleProcessorUse*float64(time.Since(startedAt))
 		}
 		if needsAll != hasAll {
 			setProcessors(needsAll)

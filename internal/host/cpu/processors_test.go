@@ -12,10 +12,10 @@ import (
 func TestProcessorCountFollowsLoadAndDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cpuTime atomic.Int64
-		var hasOne atomic.Bool
+		var hasOne, isCollectionNear atomic.Bool
 		queue := NewQueue()
 		ctx, cancel := context.WithCancel(t.Context())
-		go queue.scaleProcessors(ctx, func() time.Duration { return time.Duration(cpuTime.Load()) }, func(needsAll bool) { hasOne.Store(!needsAll) })
+		go queue.scaleProcessors(ctx, func() time.Duration { return time.Duration(cpuTime.Load()) }, isCollectionNear.Load, func(needsAll bool) { hasOne.Store(!needsAll) })
 		checkCount := func(cause string, expectsOne bool) {
 			t.Helper()
 			if synctest.Wait(); hasOne.Load() != expectsOne {
@@ -41,6 +41,12 @@ func TestProcessorCountFollowsLoadAndDelay(t *testing.T) {
 		applyLoad(0.1, MinQueueDelay)
 		applyLoad(0.1, 0)
 		checkCount("the end of the delays", true)
+		isCollectionNear.Store(true)
+		applyLoad(0.1, 0)
+		checkCount("the approach of a garbage collection", false)
+		isCollectionNear.Store(false)
+		applyLoad(0.1, 0)
+		checkCount("that collection", true)
 		cancel()
 		checkCount("the end of the context", false)
 	})
