@@ -52,7 +52,7 @@ func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		}
 	}
 	fmt.Print("Times in ms. Lag is from the encoder to a viewer's last byte.\n\n",
-		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Later segment p50 | p99 | Deliveries | Skipped | Late packets | Longest stall |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|\n")
+		"| Stack | Seed | Raid join p50 | p90 | p99 | Lag p50 | p99 | Later segment p50 | p99 | Deliveries | Skipped | Late packets | Longest stall | Slowest 2%: earlier exchanges; handshake; headers; body |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|\n")
 	for _, seed := range c.Seeds {
 		for index, stack := range stacks {
 			directory, err := os.MkdirTemp("", "bitlark-peer-raid-")
@@ -68,10 +68,10 @@ func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
 				return fmt.Errorf("run %s, with logs in %s: %w", names[index], directory, err)
 			}
 			joins, lags := &result.RaidJoins, &result.Lags
-			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %v | %v | %d | %d | %.1f%% | %d |\n", names[index], seed,
+			fmt.Printf("| %s | %d | %v | %v | %v | %v | %v | %v | %v | %d | %d | %.1f%% | %d | %s |\n", names[index], seed,
 				joins.ComputeQuantile(0.5), joins.ComputeQuantile(0.9), joins.ComputeQuantile(0.99),
 				lags.ComputeQuantile(0.5), lags.ComputeQuantile(0.99), result.Transfers.ComputeQuantile(0.5), result.Transfers.ComputeQuantile(0.99), lags.GetCount(), result.SkippedCount,
-				result.Forwarder.ComputeLatePercent(), result.Forwarder.MaxLateness.Milliseconds())
+				result.Forwarder.ComputeLatePercent(), result.Forwarder.MaxLateness.Milliseconds(), result.FormatSlowJoins())
 			if err := os.RemoveAll(directory); err != nil {
 				return err
 			}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/host/subprocess"
@@ -80,6 +79,8 @@ type Result struct {
 	// SkippedCount counts the segments that viewers missed between two that they received.
 	SkippedCount int
 	Forwarder    realnet.ForwarderStatistics
+
+	joins []joinStages
 }
 
 // Stack is a delivery system under test.
@@ -231,12 +232,13 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		defer r.mu.Unlock()
 		if lastIndex < 0 && isRaid {
 			r.result.RaidJoins.RecordDuration(now.Sub(arriveAt), 1)
+			r.result.joins = append(r.result.joins, timed.latest.Load().divideJoin(arriveAt, now))
 			if time.AfterFunc(time.Until(r.computeLeaveTime(stream)), leave); r.LeaveAfterJoin {
 				leave()
 			}
 		} else if encodedAt := r.getSegmentTime(stream, int(spec.Index)); lastIndex >= 0 && encodedAt.After(arriveAt) && now.Sub(r.startedAt) > raidStart {
 			r.result.Lags.RecordDuration(now.Sub(encodedAt), 1)
-			r.result.Transfers.RecordDuration(now.Sub(*timed.respondedAt.Load())+linksim.ClientRoundTrip, 1)
+			r.result.Transfers.RecordDuration(now.Sub(timed.latest.Load().respondedAt)+linksim.ClientRoundTrip, 1)
 		}
 		if lastIndex >= 0 {
 			r.result.SkippedCount += int(spec.Index) - lastIndex - 1
@@ -253,20 +255,6 @@ func (r *run) runViewer(ctx context.Context, stack Stack, stream int, arriveAt t
 		return nil
 	}
 	return err
-}
-
-// timedTransport records when the headers of the latest segment arrived.
-type timedTransport struct {
-	*http.Transport
-	respondedAt atomic.Pointer[time.Time]
-}
-
-func (t *timedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil && response.StatusCode == http.StatusOK {
-		t.respondedAt.Store(new(time.Now()))
-	}
-	return response, err
 }
 
 // computeRaidStart returns the time from startedAt to the raid on stream.
