@@ -6,6 +6,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 ## Decisions
 
 - [absent-viewers-and-late-deadlines](absent-viewers-and-late-deadlines.md): Capacity of absent viewers, and deadlines beyond the bound
+- [access-at-run-time](access-at-run-time.md): A stream becomes private on the takedown's lease
 - [address-share](address-share.md): The share of one client address
 - [admission-budgets](admission-budgets.md): Admission budgets
 - [announced-raids](announced-raids.md): Announced raids
@@ -18,6 +19,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [busy-streams](busy-streams.md): When a stream is busy
 - [checker-review](checker-review.md): Independent review of the checkers and the changed fault tests
 - [client-failover](client-failover.md): Failover in the Go client
+- [clips-and-recordings](clips-and-recordings.md): Clips and recordings read the window, not a replica
 - [cluster-privacy](cluster-privacy.md): Privacy belongs to the cluster
 - [congestion-control](congestion-control.md): Congestion control
 - [corrected-promises](corrected-promises.md): Checking the corrected promises
