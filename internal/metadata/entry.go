@@ -29,6 +29,10 @@ type SegmentRecord struct {
 	Parts []PartRecord `json:",omitempty"`
 	// Open is nil once the segment is closed. Until then Info.Digest is zero.
 	Open *OpenSegment `json:",omitempty"`
+	// Multiplex is nil unless the entry is of a broadcast with renditions. Each of its sections is a SegmentRecord too.
+	Multiplex *Multiplex `json:",omitempty"`
+	// BodyOffset is where the content of a section begins in the body of its entry.
+	BodyOffset int `json:",omitempty"`
 }
 
 // PartRecord identifies a part and the client request that saved it.
@@ -59,8 +63,11 @@ func (r SegmentRecord) GetNextNumber() uint64 {
 	return r.Number + 1
 }
 
-// GetWholeNumber returns the number of the newest closed segment up to the entry, or 0.
+// GetWholeNumber returns the number of the newest closed segment of the default rendition up to the entry, or 0.
 func (r SegmentRecord) GetWholeNumber() uint64 {
+	if r.Multiplex != nil {
+		return r.Multiplex.Tails[0].GetWholeNumber()
+	}
 	if r.Open != nil {
 		return r.PreviousNumber
 	}
@@ -70,9 +77,9 @@ func (r SegmentRecord) GetWholeNumber() uint64 {
 // IsClosedShort reports whether the entry closes its segment before the publisher's last part.
 func (r SegmentRecord) IsClosedShort() bool { return r.PartCount > 0 && len(r.Parts) == 0 }
 
-// ListParts returns Parts, or a whole segment as its only part.
+// ListParts returns Parts, or a whole segment as its only part. An entry with renditions has its parts in its sections.
 func (r SegmentRecord) ListParts() []PartRecord {
-	if r.PartCount > 0 {
+	if r.PartCount > 0 || r.IsGap || r.Multiplex != nil {
 		return r.Parts
 	}
 	return []PartRecord{{segment.PartInfo{Duration: r.Duration, Size: r.Size, Digest: r.Digest, IsLast: true}, r.RequestID}}
@@ -89,14 +96,24 @@ func (r SegmentRecord) FindPart(index int) (PartRecord, bool) {
 
 // GetBodySize returns the size of the entry's own body.
 func (r SegmentRecord) GetBodySize() (size int) {
+	if r.Multiplex != nil {
+		for _, section := range r.ListSections() {
+			size += section.GetBodySize()
+		}
+	}
 	for _, part := range r.ListParts() {
 		size += part.Size
 	}
 	return size
 }
 
-// GetBodyDuration returns the duration of the entry's own body.
+// GetBodyDuration returns the duration of the entry's own body, or of its longest section.
 func (r SegmentRecord) GetBodyDuration() (duration time.Duration) {
+	if r.Multiplex != nil {
+		for _, section := range r.ListSections() {
+			duration = max(duration, section.GetBodyDuration())
+		}
+	}
 	for _, part := range r.ListParts() {
 		duration += part.Duration
 	}
@@ -124,6 +141,10 @@ type EpochRange struct {
 	LastOffset  uint64 `json:"last_offset,omitempty"`
 	// EndsOpen is true if the entry at Last leaves its segment open.
 	EndsOpen bool `json:"ends_open,omitempty"`
+	// HasRenditions is true if the entry at Last has renditions, so that some may not have closed its number.
+	HasRenditions bool `json:"has_renditions,omitempty"`
+	// IsResolvedLate is true if later entries were saved while such a range was unresolved. Those do not know its segments.
+	IsResolvedLate bool `json:"is_resolved_late,omitempty"`
 	// Unresolved is true if Epoch was closed without knowledge of its tail. Each position of the
 	// range may be saved or unused.
 	Unresolved bool `json:"unresolved,omitempty"`
@@ -140,6 +161,7 @@ type EpochRange struct {
 func (r EpochRange) EndAt(last SegmentRecord) EpochRange {
 	return EpochRange{
 		Epoch: r.Epoch, First: r.First, FirstOffset: r.FirstOffset, Last: last.GetPosition(), LastOffset: last.PositionOffset, EndsOpen: last.Open != nil,
+		HasRenditions: last.Multiplex != nil,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // StreamRecord is the durable ownership state of one stream. It changes by compare-and-swap.
@@ -50,6 +51,8 @@ type StreamRecord struct {
 	Ceiling    uint64 `json:"ceiling"`
 	BitrateBps int64  `json:"bitrate_bps"`
 	Live       bool   `json:"live"`
+	// Renditions are those of the newest broadcast. BitrateBps is that of the default one.
+	Renditions segment.Renditions `json:"renditions,omitzero"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	// Announced is maintained by SwapStream, which compares it with the other fields to derive the events of a swap.
@@ -111,6 +114,7 @@ func (r StreamRecord) GetLocation() cluster.StreamLocation {
 		Owner:      r.Owner.ID,
 		Backup:     r.Backup.ID,
 		BitrateBps: r.BitrateBps,
+		Renditions: r.Renditions,
 		Live:       r.Live && !r.AwaitsSegment,
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // StreamObserver receives the live and in-window streams from one goroutine.
@@ -221,13 +222,14 @@ func decodeStream(entry *mvccpb.KeyValue) (StreamRecord, error) {
 
 // locationFields is the part of a StreamRecord that a StreamObserver needs.
 type locationFields struct {
-	Stream        string `json:"stream"`
-	Epoch         uint64 `json:"epoch"`
-	Owner         Holder `json:"owner"`
-	Backup        Holder `json:"backup"`
-	BitrateBps    int64  `json:"bitrate_bps"`
-	Live          bool   `json:"live"`
-	AwaitsSegment bool   `json:"awaits_segment"`
+	Stream        string             `json:"stream"`
+	Epoch         uint64             `json:"epoch"`
+	Owner         Holder             `json:"owner"`
+	Backup        Holder             `json:"backup"`
+	BitrateBps    int64              `json:"bitrate_bps"`
+	Renditions    segment.Renditions `json:"renditions"`
+	Live          bool               `json:"live"`
+	AwaitsSegment bool               `json:"awaits_segment"`
 
 	Announced AnnouncedBroadcast `json:"announced"`
 }
@@ -272,7 +274,7 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 	}
 	f.streams[record.Stream] = struct{}{}
 	f.observer.SetStream(cluster.StreamLocation{
-		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps,
+		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps, Renditions: record.Renditions,
 		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis,
 	})
 }

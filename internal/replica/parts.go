@@ -160,14 +160,14 @@ func (h *Hub) joinOmittedParts(header *replicapb.Segment, remainder []byte) (bod
 
 func encodePart(part segment.PartInfo) *replicapb.Part {
 	return &replicapb.Part{
-		Rendition: part.Rendition, Index: uint32(part.Index), DurationNanoseconds: int64(part.Duration), Size: uint32(part.Size),
+		Index: uint32(part.Index), DurationNanoseconds: int64(part.Duration), Size: uint32(part.Size),
 		Digest: part.Digest[:], IsIndependent: part.IsIndependent, IsLast: part.IsLast,
 	}
 }
 
 func decodePart(part *replicapb.Part) segment.PartInfo {
 	decoded := segment.PartInfo{
-		Rendition: part.Rendition, Index: int(part.Index), Duration: time.Duration(part.DurationNanoseconds), Size: int(part.Size),
+		Index: int(part.Index), Duration: time.Duration(part.DurationNanoseconds), Size: int(part.Size),
 		IsIndependent: part.IsIndependent, IsLast: part.IsLast,
 	}
 	copy(decoded.Digest[:], part.Digest)

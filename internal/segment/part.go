@@ -10,8 +10,6 @@ const (
 
 // PartInfo describes a part. It is the same on every server.
 type PartInfo struct {
-	// Rendition is 0 for the default rendition, which is the only one that a broadcast can upload.
-	Rendition uint32 `json:",omitzero"`
 	// Index counts the parts of one segment and rendition from 0, without a gap.
 	Index    int
 	Duration time.Duration

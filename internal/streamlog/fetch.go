@@ -40,7 +40,12 @@ func (s *Service) ServeSegment(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	read, key := &logpb.ReadRequest{Stream: stream, Number: number, LowPriority: true}, segmentKey{stream: stream, number: number}
+	rendition, err := api.GetRenditionName(request)
+	if err != nil {
+		return err
+	}
+	read := &logpb.ReadRequest{Stream: stream, Rendition: rendition, Number: number, LowPriority: true}
+	key := segmentKey{stream: stream, rendition: rendition, number: number}
 	if read.PartIndex, err = api.GetPartIndex(request); err != nil {
 		return err
 	} else if read.PartIndex != nil {
@@ -60,6 +65,9 @@ func (s *Service) ServeSegment(writer http.ResponseWriter, request *http.Request
 	}, func(retained context.Context, saved *segment.Segment) error {
 		finishSearch()
 		s.requestLease(ctx, stream)
+		if err := checkFetchedRendition(saved.Info, rendition); err != nil {
+			return err
+		}
 		if selectBody != nil {
 			body, err := selectBody(saved)
 			if err != nil {
@@ -78,6 +86,17 @@ func (s *Service) ServeSegment(writer http.ResponseWriter, request *http.Request
 		return nil
 	}
 	return api.ConvertReadError(err, number)
+}
+
+// checkFetchedRendition returns the reason why saved does not answer a fetch of the rendition name, or nil.
+func checkFetchedRendition(saved segment.Info, name string) error {
+	switch {
+	case name != "" && name != saved.GetRenditionName():
+		return api.NewUnknownRenditionProblem(http.StatusNotFound, name, saved.Renditions)
+	case saved.IsGap:
+		return api.NewProblem(http.StatusGone, api.ProblemRenditionGap, "rendition %q has a gap at segment %d", saved.GetRenditionName(), saved.Number)
+	}
+	return nil
 }
 
 // writeSegment returns an error only if it has not begun the response.
@@ -103,7 +122,7 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 		}
 		return nil // Any other error means that the response has begun and the client has left or is evicted.
 	}
-	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest, api.HeaderPart} {
+	for _, name := range []string{"Content-Length", api.HeaderSegment, api.HeaderDigest, api.HeaderPart, api.HeaderRendition} {
 		header.Del(name)
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "the server's link is busy with live deliveries")

@@ -46,6 +46,10 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	} else if err != nil {
 		return nil, fmt.Errorf("verify the key of stream %q: %w", request.Stream, err)
 	}
+	renditions, err := segment.ParseRenditions(request.Renditions)
+	if err != nil {
+		return nil, fmt.Errorf("decode an upload of stream %q: %w", request.Stream, err)
+	}
 	outcomes := make(chan ownership.Outcome, 1)
 	queued := ownership.Request{
 		ID:               request.RequestId,
@@ -57,6 +61,9 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		Index:            request.Index,
 		UnusedIndexCount: request.UnusedIndexCount,
 		Duration:         time.Duration(request.DurationNanos),
+		Renditions:       renditions,
+		Rendition:        request.Rendition,
+		Discontinuity:    request.Discontinuity,
 		BitrateBps:       request.BitrateBps,
 		ContentType:      request.ContentType,
 		Body:             request.Body,
@@ -107,7 +114,12 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 // recordSegment reports to the stream's health that upload has completed its segment.
 func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outcome) {
 	if whole := outcome.Whole; whole != nil {
-		upload.Body, upload.Duration = whole.Body, whole.Duration
+		if upload.Body, upload.Duration = whole.Body, whole.Duration; upload.Rendition != "" {
+			s.options.Uploads.RecordRendition(upload.Stream, whole.Info, whole.Body)
+		}
+	}
+	if !outcome.Record.Renditions.IsSelected(upload.Rendition, 0) {
+		return
 	}
 	saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: upload.Index}
 	if upload.Run.Name != 0 {
@@ -146,7 +158,7 @@ func (h localHolder) DescribeStream(ctx context.Context, request *logpb.Describe
 			node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
 		}
 		node.PinSegment(now, request.Stream, request.RefusedNumber)
-		response = node.DescribeStream(now, request.Stream, request.ListSegments)
+		response = node.DescribeStream(now, request.Stream, request.ListSegments, request.Rendition)
 		response.DiskFaults = node.ListDiskFaults(request.Stream)
 	})
 	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
@@ -194,21 +206,24 @@ func (s *Service) attachBody(ctx context.Context, request *logpb.ReadRequest, re
 		response.Body = make([]byte, 0, response.Segment.Size)
 	}
 	for _, stored := range entries {
+		if stored.IsGap {
+			continue
+		}
 		body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: request.Stream, Epoch: stored.Epoch, Number: stored.GetPosition()})
-		switch {
+		switch size := stored.GetBodySize(); {
 		case !isReadable:
 			return &logpb.ReadResponse{Route: response.Route}
-		case len(entries) == 1:
+		case len(entries) == 1 && len(body) == size:
 			response.Body = body
 		default:
-			response.Body = append(response.Body, body...)
+			response.Body = append(response.Body, body[stored.BodyOffset:][:size]...)
 		}
 	}
 	return response
 }
 
 func getTarget(request *logpb.ReadRequest) ownership.Target {
-	return ownership.Target{Number: request.Number, PartIndex: int(request.GetPartIndex()), IsPart: request.PartIndex != nil}
+	return ownership.Target{Number: request.Number, Rendition: request.Rendition, PartIndex: int(request.GetPartIndex()), IsPart: request.PartIndex != nil}
 }
 
 // holderServer serves localHolder to other servers.

@@ -18,8 +18,9 @@ const (
 )
 
 type segmentKey struct {
-	stream string
-	number uint64
+	stream    string
+	rendition string
+	number    uint64
 	// part is 0 for the whole segment, and otherwise the index of a part plus 1.
 	part uint64
 }

@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"cmp"
+	"net/http"
 	"strings"
 	"time"
 
@@ -48,6 +49,12 @@ func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, 
 	if duration < ingest.MinDuration || duration > segment.MaxDuration {
 		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, ingest.MinDuration, segment.MaxDuration)
 	}
+	if err := s.validateRenditions(upload); err != nil {
+		return nil, err
+	}
+	if index, found := upload.Renditions.FindIndex(upload.Rendition); found {
+		upload.BitrateBps = upload.Renditions.GetRendition(index).BitrateBps
+	}
 	if upload.BitrateBps < 0 || upload.BitrateBps > s.options.MaxBitrateBps {
 		return nil, api.NewInvalidRequest("declared bitrate is %d bit/s, expected 1 to %d", upload.BitrateBps, s.options.MaxBitrateBps)
 	}
@@ -61,9 +68,25 @@ func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, 
 		request.Part = &logpb.PartUpload{Index: uint32(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
 	}
 	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
-	request.BitrateBps = upload.BitrateBps
+	request.BitrateBps, request.Renditions, request.Rendition = upload.BitrateBps, upload.Renditions.String(), upload.Rendition
+	request.Discontinuity = upload.Discontinuity && upload.Part == nil
 	request.ContentType, request.Run = upload.ContentType, encodeRunFile(upload.Run)
 	return request, nil
+}
+
+func (s *Service) validateRenditions(upload ingest.Upload) error {
+	switch _, found := upload.Renditions.FindIndex(upload.Rendition); {
+	case upload.Renditions.IsZero() && upload.Rendition != "":
+		return api.NewInvalidRequest("the upload of rendition %.40q has no %s, expected the list of all renditions", upload.Rendition, api.HeaderRenditions)
+	case !upload.Renditions.IsZero() && !found:
+		return api.NewUnknownRenditionProblem(http.StatusBadRequest, upload.Rendition, upload.Renditions)
+	}
+	for _, rendition := range upload.Renditions.ListRenditions() {
+		if rendition.BitrateBps > s.options.MaxBitrateBps {
+			return api.NewInvalidRequest("declared bitrate of rendition %q is %d bit/s, expected 1 to %d", rendition.Name, rendition.BitrateBps, s.options.MaxBitrateBps)
+		}
+	}
+	return nil
 }
 
 func validatePart(part ingest.PartUpload, duration time.Duration) error {

@@ -110,6 +110,15 @@ func parseUpload(request *http.Request) (ingest.Upload, error) {
 	if upload.Part, err = parsePart(request); err != nil {
 		return ingest.Upload{}, err
 	}
+	if upload.Discontinuity, err = parseFlag(request.Header, api.HeaderDiscontinuity); err != nil {
+		return ingest.Upload{}, err
+	}
+	if upload.Rendition, err = api.GetRenditionName(request); err != nil {
+		return ingest.Upload{}, err
+	}
+	if upload.Renditions, err = parseRenditions(request.Header); err != nil {
+		return ingest.Upload{}, err
+	}
 	upload.BitrateBps, err = ingest.ParseBitrate(request.Header)
 	return upload, err
 }
@@ -122,10 +131,26 @@ func parsePart(request *http.Request) (*ingest.PartUpload, error) {
 	}
 	part := &ingest.PartUpload{Index: int(*index)}
 	for name, flag := range map[string]*bool{api.HeaderIndependent: &part.IsIndependent, api.HeaderLastPart: &part.IsLast, api.HeaderDiscontinuity: &part.Discontinuity} {
-		text := request.Header.Get(name)
-		if *flag = text == "true"; !*flag && text != "" && text != "false" {
-			return nil, api.NewInvalidRequest("%s is %.40q, expected true or false", name, text)
+		if *flag, err = parseFlag(request.Header, name); err != nil {
+			return nil, err
 		}
 	}
 	return part, nil
+}
+
+func parseFlag(header http.Header, name string) (bool, error) {
+	text := header.Get(name)
+	if text != "" && text != "true" && text != "false" {
+		return false, api.NewInvalidRequest("%s is %.40q, expected true or false", name, text)
+	}
+	return text == "true", nil
+}
+
+// parseRenditions sorts the declared list, so that its order does not matter.
+func parseRenditions(header http.Header) (segment.Renditions, error) {
+	declared, err := segment.ParseRenditions(header.Get(api.HeaderRenditions))
+	if err != nil {
+		return declared, api.NewInvalidRequest("%s: %v", api.HeaderRenditions, err)
+	}
+	return segment.NewRenditions(declared.ListRenditions())
 }

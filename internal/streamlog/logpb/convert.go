@@ -30,10 +30,18 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 		PositionOffset:     record.PositionOffset,
 		EarlierEntryCount:  record.EarlierEntryCount,
 		PartCount:          uint32(record.PartCount),
+		Renditions:         record.Renditions.String(),
+		RenditionIndex:     uint32(record.RenditionIndex),
+		IsGap:              record.IsGap,
+		FollowsGap:         record.FollowsGap,
+		BodyOffset:         int64(record.BodyOffset),
+	}
+	if record.Multiplex != nil {
+		encodeMultiplex(*record.Multiplex, message)
 	}
 	for _, part := range record.Parts {
 		message.Parts = append(message.Parts, &Part{
-			Rendition: part.Rendition, Index: uint32(part.Index), DurationNanos: int64(part.Duration), Size: int64(part.Size), Digest: part.Digest[:],
+			Index: uint32(part.Index), DurationNanos: int64(part.Duration), Size: int64(part.Size), Digest: part.Digest[:],
 			IsIndependent: part.IsIndependent, IsLast: part.IsLast, RequestId: part.RequestID,
 		})
 	}
@@ -59,6 +67,8 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 			Checksum:           segment.Checksum(message.GetChecksum()),
 			PartCount:          int(message.GetPartCount()),
 			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
+			IsGap:              message.GetIsGap(),
+			FollowsGap:         message.GetFollowsGap(),
 		},
 		Epoch:             message.GetEpoch(),
 		BroadcastID:       message.GetBroadcastId(),
@@ -66,10 +76,14 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 		RequestID:         message.GetRequestId(),
 		PositionOffset:    message.GetPositionOffset(),
 		EarlierEntryCount: message.GetEarlierEntryCount(),
+		BodyOffset:        int(message.GetBodyOffset()),
+		Multiplex:         decodeMultiplex(message),
 	}
+	record.Renditions, _ = segment.ParseRenditions(message.GetRenditions()) // The owner has validated the list.
+	record.RenditionIndex = int(message.GetRenditionIndex())
 	for _, part := range message.GetParts() {
 		info := segment.PartInfo{
-			Rendition: part.Rendition, Index: int(part.Index), Duration: time.Duration(part.DurationNanos), Size: int(part.Size),
+			Index: int(part.Index), Duration: time.Duration(part.DurationNanos), Size: int(part.Size),
 			IsIndependent: part.IsIndependent, IsLast: part.IsLast,
 		}
 		copy(info.Digest[:], part.Digest)
@@ -83,6 +97,37 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 	}
 	copy(record.Digest[:], message.GetDigest())
 	return record
+}
+
+func encodeMultiplex(multiplex metadata.Multiplex, message *Segment) {
+	for _, tail := range multiplex.Tails {
+		message.RenditionTails = append(message.RenditionTails, EncodeSegment(tail))
+	}
+	for _, pending := range multiplex.Pending {
+		message.PendingNumbers = append(message.PendingNumbers, &PendingNumber{
+			Number: pending.Number, Index: pending.Index, StartPosition: pending.StartPosition, ClosePosition: pending.ClosePosition,
+			Discontinuity: pending.Discontinuity, DiscontinuityCount: pending.DiscontinuityCount, ProgramTimeNanos: pending.ProgramTimeNanos,
+			ContentType: pending.ContentType, DurationNanos: int64(pending.Duration), IsComplete: pending.IsComplete,
+		})
+	}
+}
+
+func decodeMultiplex(message *Segment) *metadata.Multiplex {
+	if len(message.GetRenditionTails()) == 0 {
+		return nil
+	}
+	multiplex := &metadata.Multiplex{}
+	for _, tail := range message.RenditionTails {
+		multiplex.Tails = append(multiplex.Tails, DecodeSegment(tail))
+	}
+	for _, pending := range message.PendingNumbers {
+		multiplex.Pending = append(multiplex.Pending, metadata.PendingNumber{
+			Number: pending.Number, Index: pending.Index, StartPosition: pending.StartPosition, ClosePosition: pending.ClosePosition,
+			Discontinuity: pending.Discontinuity, DiscontinuityCount: pending.DiscontinuityCount, ProgramTimeNanos: pending.ProgramTimeNanos,
+			ContentType: pending.ContentType, Duration: time.Duration(pending.DurationNanos), IsComplete: pending.IsComplete,
+		})
+	}
+	return multiplex
 }
 
 // EncodeCheckpoint returns the stored form of checkpoint.

@@ -99,8 +99,17 @@ type Segment struct {
 	Parts              []*Part                `protobuf:"bytes,24,rep,name=parts,proto3" json:"parts,omitempty"`
 	Open               *OpenSegment           `protobuf:"bytes,25,opt,name=open,proto3" json:"open,omitempty"`
 	Checksum           uint32                 `protobuf:"fixed32,26,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// segment.Renditions.String.
+	Renditions     string `protobuf:"bytes,27,opt,name=renditions,proto3" json:"renditions,omitempty"`
+	RenditionIndex uint32 `protobuf:"varint,28,opt,name=rendition_index,json=renditionIndex,proto3" json:"rendition_index,omitempty"`
+	IsGap          bool   `protobuf:"varint,29,opt,name=is_gap,json=isGap,proto3" json:"is_gap,omitempty"`
+	FollowsGap     bool   `protobuf:"varint,30,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
+	BodyOffset     int64  `protobuf:"varint,31,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
+	// metadata.Multiplex.
+	RenditionTails []*Segment       `protobuf:"bytes,32,rep,name=rendition_tails,json=renditionTails,proto3" json:"rendition_tails,omitempty"`
+	PendingNumbers []*PendingNumber `protobuf:"bytes,33,rep,name=pending_numbers,json=pendingNumbers,proto3" json:"pending_numbers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -266,10 +275,175 @@ func (x *Segment) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *Segment) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
+}
+
+func (x *Segment) GetRenditionIndex() uint32 {
+	if x != nil {
+		return x.RenditionIndex
+	}
+	return 0
+}
+
+func (x *Segment) GetIsGap() bool {
+	if x != nil {
+		return x.IsGap
+	}
+	return false
+}
+
+func (x *Segment) GetFollowsGap() bool {
+	if x != nil {
+		return x.FollowsGap
+	}
+	return false
+}
+
+func (x *Segment) GetBodyOffset() int64 {
+	if x != nil {
+		return x.BodyOffset
+	}
+	return 0
+}
+
+func (x *Segment) GetRenditionTails() []*Segment {
+	if x != nil {
+		return x.RenditionTails
+	}
+	return nil
+}
+
+func (x *Segment) GetPendingNumbers() []*PendingNumber {
+	if x != nil {
+		return x.PendingNumbers
+	}
+	return nil
+}
+
+// PendingNumber is metadata.PendingNumber.
+type PendingNumber struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Number             uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Index              uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	StartPosition      uint64                 `protobuf:"varint,3,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	ClosePosition      uint64                 `protobuf:"varint,4,opt,name=close_position,json=closePosition,proto3" json:"close_position,omitempty"`
+	Discontinuity      bool                   `protobuf:"varint,5,opt,name=discontinuity,proto3" json:"discontinuity,omitempty"`
+	DiscontinuityCount uint64                 `protobuf:"varint,6,opt,name=discontinuity_count,json=discontinuityCount,proto3" json:"discontinuity_count,omitempty"`
+	ProgramTimeNanos   int64                  `protobuf:"varint,7,opt,name=program_time_nanos,json=programTimeNanos,proto3" json:"program_time_nanos,omitempty"`
+	ContentType        string                 `protobuf:"bytes,8,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	DurationNanos      int64                  `protobuf:"varint,9,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
+	IsComplete         bool                   `protobuf:"varint,10,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PendingNumber) Reset() {
+	*x = PendingNumber{}
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingNumber) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingNumber) ProtoMessage() {}
+
+func (x *PendingNumber) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingNumber.ProtoReflect.Descriptor instead.
+func (*PendingNumber) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingNumber) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetClosePosition() uint64 {
+	if x != nil {
+		return x.ClosePosition
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetDiscontinuity() bool {
+	if x != nil {
+		return x.Discontinuity
+	}
+	return false
+}
+
+func (x *PendingNumber) GetDiscontinuityCount() uint64 {
+	if x != nil {
+		return x.DiscontinuityCount
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetProgramTimeNanos() int64 {
+	if x != nil {
+		return x.ProgramTimeNanos
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetContentType() string {
+	if x != nil {
+		return x.ContentType
+	}
+	return ""
+}
+
+func (x *PendingNumber) GetDurationNanos() int64 {
+	if x != nil {
+		return x.DurationNanos
+	}
+	return 0
+}
+
+func (x *PendingNumber) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // Part is metadata.PartRecord.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rendition     uint32                 `protobuf:"varint,1,opt,name=rendition,proto3" json:"rendition,omitempty"`
 	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	DurationNanos int64                  `protobuf:"varint,3,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
 	Size          int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
@@ -283,7 +457,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +469,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[1]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,14 +482,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Part) GetRendition() uint32 {
-	if x != nil {
-		return x.Rendition
-	}
-	return 0
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetIndex() uint32 {
@@ -380,7 +547,7 @@ type OpenSegment struct {
 
 func (x *OpenSegment) Reset() {
 	*x = OpenSegment{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +559,7 @@ func (x *OpenSegment) String() string {
 func (*OpenSegment) ProtoMessage() {}
 
 func (x *OpenSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +572,7 @@ func (x *OpenSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSegment.ProtoReflect.Descriptor instead.
 func (*OpenSegment) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{2}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenSegment) GetSha256State() []byte {
@@ -452,7 +619,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +631,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +644,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredSegment) GetSegment() *Segment {
@@ -520,7 +687,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +699,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +712,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetWriterId() uint64 {
@@ -605,7 +772,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +784,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +797,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetStream() string {
@@ -972,7 +1139,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1151,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1164,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1038,7 +1205,7 @@ type StreamEpoch struct {
 
 func (x *StreamEpoch) Reset() {
 	*x = StreamEpoch{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1217,7 @@ func (x *StreamEpoch) String() string {
 func (*StreamEpoch) ProtoMessage() {}
 
 func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1230,7 @@ func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEpoch.ProtoReflect.Descriptor instead.
 func (*StreamEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamEpoch) GetStream() string {
@@ -1093,7 +1260,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1272,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1285,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pong) GetPingBootId() uint64 {
@@ -1169,7 +1336,7 @@ type PairVote struct {
 
 func (x *PairVote) Reset() {
 	*x = PairVote{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1348,7 @@ func (x *PairVote) String() string {
 func (*PairVote) ProtoMessage() {}
 
 func (x *PairVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1361,7 @@ func (x *PairVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairVote.ProtoReflect.Descriptor instead.
 func (*PairVote) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PairVote) GetStream() string {
@@ -1230,7 +1397,7 @@ type JumpVoteRequest struct {
 
 func (x *JumpVoteRequest) Reset() {
 	*x = JumpVoteRequest{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1409,7 @@ func (x *JumpVoteRequest) String() string {
 func (*JumpVoteRequest) ProtoMessage() {}
 
 func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1422,7 @@ func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JumpVoteRequest.ProtoReflect.Descriptor instead.
 func (*JumpVoteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JumpVoteRequest) GetEpoch() uint64 {
@@ -1285,7 +1452,7 @@ type JumpVote struct {
 
 func (x *JumpVote) Reset() {
 	*x = JumpVote{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1464,7 @@ func (x *JumpVote) String() string {
 func (*JumpVote) ProtoMessage() {}
 
 func (x *JumpVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1477,7 @@ func (x *JumpVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JumpVote.ProtoReflect.Descriptor instead.
 func (*JumpVote) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JumpVote) GetRevision() int64 {
@@ -1357,7 +1524,7 @@ type StreamStatus struct {
 
 func (x *StreamStatus) Reset() {
 	*x = StreamStatus{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1536,7 @@ func (x *StreamStatus) String() string {
 func (*StreamStatus) ProtoMessage() {}
 
 func (x *StreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1549,7 @@ func (x *StreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatus.ProtoReflect.Descriptor instead.
 func (*StreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamStatus) GetStream() string {
@@ -1486,7 +1653,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1665,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[13]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1678,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Append) GetSegment() *Segment {
@@ -1531,7 +1698,7 @@ type AppendAck struct {
 
 func (x *AppendAck) Reset() {
 	*x = AppendAck{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1710,7 @@ func (x *AppendAck) String() string {
 func (*AppendAck) ProtoMessage() {}
 
 func (x *AppendAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[14]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1723,7 @@ func (x *AppendAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendAck.ProtoReflect.Descriptor instead.
 func (*AppendAck) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppendAck) GetEpoch() uint64 {
@@ -1583,7 +1750,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1762,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[15]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1775,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Retain) GetPosition() uint64 {
@@ -1631,7 +1798,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1810,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[16]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1823,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepare) GetTail() *Segment {
@@ -1697,7 +1864,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1876,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[17]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1889,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepared) GetRefused() bool {
@@ -1782,7 +1949,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1961,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[18]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1974,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{18}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Activate) GetStateId() uint64 {
@@ -1855,7 +2022,7 @@ type TailQuery struct {
 
 func (x *TailQuery) Reset() {
 	*x = TailQuery{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2034,7 @@ func (x *TailQuery) String() string {
 func (*TailQuery) ProtoMessage() {}
 
 func (x *TailQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[19]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2047,7 @@ func (x *TailQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailQuery.ProtoReflect.Descriptor instead.
 func (*TailQuery) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{19}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TailQuery) GetEpoch() uint64 {
@@ -1943,7 +2110,7 @@ type TailReport struct {
 
 func (x *TailReport) Reset() {
 	*x = TailReport{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2122,7 @@ func (x *TailReport) String() string {
 func (*TailReport) ProtoMessage() {}
 
 func (x *TailReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[20]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2135,7 @@ func (x *TailReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailReport.ProtoReflect.Descriptor instead.
 func (*TailReport) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{20}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TailReport) GetEpoch() uint64 {
@@ -2044,7 +2211,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2223,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[21]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2236,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{21}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Assignment) GetSegment() *Segment {
@@ -2089,7 +2256,7 @@ type AssignmentQuery struct {
 
 func (x *AssignmentQuery) Reset() {
 	*x = AssignmentQuery{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2268,7 @@ func (x *AssignmentQuery) String() string {
 func (*AssignmentQuery) ProtoMessage() {}
 
 func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[22]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2281,7 @@ func (x *AssignmentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentQuery.ProtoReflect.Descriptor instead.
 func (*AssignmentQuery) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{22}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AssignmentQuery) GetEpoch() uint64 {
@@ -2141,7 +2308,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2320,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[23]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2333,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{23}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fetch) GetEpoch() uint64 {
@@ -2217,7 +2384,7 @@ type CopyOffer struct {
 
 func (x *CopyOffer) Reset() {
 	*x = CopyOffer{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2396,7 @@ func (x *CopyOffer) String() string {
 func (*CopyOffer) ProtoMessage() {}
 
 func (x *CopyOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[24]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2409,7 @@ func (x *CopyOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyOffer.ProtoReflect.Descriptor instead.
 func (*CopyOffer) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{24}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyOffer) GetEpoch() uint64 {
@@ -2271,7 +2438,7 @@ type EntryRun struct {
 
 func (x *EntryRun) Reset() {
 	*x = EntryRun{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2450,7 @@ func (x *EntryRun) String() string {
 func (*EntryRun) ProtoMessage() {}
 
 func (x *EntryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[25]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2463,7 @@ func (x *EntryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRun.ProtoReflect.Descriptor instead.
 func (*EntryRun) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{25}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EntryRun) GetEpoch() uint64 {
@@ -2329,7 +2496,7 @@ type CopyAccept struct {
 
 func (x *CopyAccept) Reset() {
 	*x = CopyAccept{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2508,7 @@ func (x *CopyAccept) String() string {
 func (*CopyAccept) ProtoMessage() {}
 
 func (x *CopyAccept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[26]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2521,7 @@ func (x *CopyAccept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyAccept.ProtoReflect.Descriptor instead.
 func (*CopyAccept) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{26}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{27}
 }
 
 type Fetched struct {
@@ -2376,7 +2543,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2555,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[27]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2568,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{27}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fetched) GetPosition() uint64 {
@@ -2466,7 +2633,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2645,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[28]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2658,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{28}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseRequest) GetBootId() uint64 {
@@ -2527,7 +2694,7 @@ type LeaseAnswer struct {
 
 func (x *LeaseAnswer) Reset() {
 	*x = LeaseAnswer{}
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2706,7 @@ func (x *LeaseAnswer) String() string {
 func (*LeaseAnswer) ProtoMessage() {}
 
 func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[29]
+	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2719,7 @@ func (x *LeaseAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseAnswer.ProtoReflect.Descriptor instead.
 func (*LeaseAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{29}
+	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaseAnswer) GetRequest() *LeaseRequest {
@@ -2580,7 +2747,7 @@ var File_internal_streamlog_logpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xad\x05\n" +
+	"'internal/streamlog/logpb/messages.proto\x12\x0ebitlark.ingest\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xd9\a\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -2603,9 +2770,32 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"part_count\x18\x17 \x01(\rR\tpartCount\x12*\n" +
 	"\x05parts\x18\x18 \x03(\v2\x14.bitlark.ingest.PartR\x05parts\x12/\n" +
 	"\x04open\x18\x19 \x01(\v2\x1b.bitlark.ingest.OpenSegmentR\x04open\x12\x1a\n" +
-	"\bchecksum\x18\x1a \x01(\aR\bchecksum\"\xec\x01\n" +
-	"\x04Part\x12\x1c\n" +
-	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
+	"\bchecksum\x18\x1a \x01(\aR\bchecksum\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x1b \x01(\tR\n" +
+	"renditions\x12'\n" +
+	"\x0frendition_index\x18\x1c \x01(\rR\x0erenditionIndex\x12\x15\n" +
+	"\x06is_gap\x18\x1d \x01(\bR\x05isGap\x12\x1f\n" +
+	"\vfollows_gap\x18\x1e \x01(\bR\n" +
+	"followsGap\x12\x1f\n" +
+	"\vbody_offset\x18\x1f \x01(\x03R\n" +
+	"bodyOffset\x12@\n" +
+	"\x0frendition_tails\x18  \x03(\v2\x17.bitlark.ingest.SegmentR\x0erenditionTails\x12F\n" +
+	"\x0fpending_numbers\x18! \x03(\v2\x1d.bitlark.ingest.PendingNumberR\x0ependingNumbers\"\xfb\x02\n" +
+	"\rPendingNumber\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
+	"\x0estart_position\x18\x03 \x01(\x04R\rstartPosition\x12%\n" +
+	"\x0eclose_position\x18\x04 \x01(\x04R\rclosePosition\x12$\n" +
+	"\rdiscontinuity\x18\x05 \x01(\bR\rdiscontinuity\x12/\n" +
+	"\x13discontinuity_count\x18\x06 \x01(\x04R\x12discontinuityCount\x12,\n" +
+	"\x12program_time_nanos\x18\a \x01(\x03R\x10programTimeNanos\x12!\n" +
+	"\fcontent_type\x18\b \x01(\tR\vcontentType\x12%\n" +
+	"\x0eduration_nanos\x18\t \x01(\x03R\rdurationNanos\x12\x1f\n" +
+	"\vis_complete\x18\n" +
+	" \x01(\bR\n" +
+	"isComplete\"\xd4\x01\n" +
+	"\x04Part\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
 	"\x0eduration_nanos\x18\x03 \x01(\x03R\rdurationNanos\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x16\n" +
@@ -2613,7 +2803,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\x0eis_independent\x18\x06 \x01(\bR\risIndependent\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\b \x01(\x06R\trequestId\"\xaa\x01\n" +
+	"request_id\x18\b \x01(\x06R\trequestIdJ\x04\b\x01\x10\x02\"\xaa\x01\n" +
 	"\vOpenSegment\x12!\n" +
 	"\fsha256_state\x18\x01 \x01(\fR\vsha256State\x12#\n" +
 	"\rprevious_size\x18\x02 \x01(\x03R\fpreviousSize\x126\n" +
@@ -2813,88 +3003,91 @@ func file_internal_streamlog_logpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(EpochState)(0),            // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),            // 1: bitlark.ingest.Segment
-	(*Part)(nil),               // 2: bitlark.ingest.Part
-	(*OpenSegment)(nil),        // 3: bitlark.ingest.OpenSegment
-	(*StoredSegment)(nil),      // 4: bitlark.ingest.StoredSegment
-	(*Checkpoint)(nil),         // 5: bitlark.ingest.Checkpoint
-	(*Message)(nil),            // 6: bitlark.ingest.Message
-	(*Ping)(nil),               // 7: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),        // 8: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),               // 9: bitlark.ingest.Pong
-	(*PairVote)(nil),           // 10: bitlark.ingest.PairVote
-	(*JumpVoteRequest)(nil),    // 11: bitlark.ingest.JumpVoteRequest
-	(*JumpVote)(nil),           // 12: bitlark.ingest.JumpVote
-	(*StreamStatus)(nil),       // 13: bitlark.ingest.StreamStatus
-	(*Append)(nil),             // 14: bitlark.ingest.Append
-	(*AppendAck)(nil),          // 15: bitlark.ingest.AppendAck
-	(*Retain)(nil),             // 16: bitlark.ingest.Retain
-	(*Prepare)(nil),            // 17: bitlark.ingest.Prepare
-	(*Prepared)(nil),           // 18: bitlark.ingest.Prepared
-	(*Activate)(nil),           // 19: bitlark.ingest.Activate
-	(*TailQuery)(nil),          // 20: bitlark.ingest.TailQuery
-	(*TailReport)(nil),         // 21: bitlark.ingest.TailReport
-	(*Assignment)(nil),         // 22: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil),    // 23: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),              // 24: bitlark.ingest.Fetch
-	(*CopyOffer)(nil),          // 25: bitlark.ingest.CopyOffer
-	(*EntryRun)(nil),           // 26: bitlark.ingest.EntryRun
-	(*CopyAccept)(nil),         // 27: bitlark.ingest.CopyAccept
-	(*Fetched)(nil),            // 28: bitlark.ingest.Fetched
-	(*LeaseRequest)(nil),       // 29: bitlark.ingest.LeaseRequest
-	(*LeaseAnswer)(nil),        // 30: bitlark.ingest.LeaseAnswer
-	nil,                        // 31: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*segmentpb.Timeline)(nil), // 32: bitlark.segment.Timeline
-	(*accesspb.Policy)(nil),    // 33: bitlark.access.Policy
+	(*PendingNumber)(nil),      // 2: bitlark.ingest.PendingNumber
+	(*Part)(nil),               // 3: bitlark.ingest.Part
+	(*OpenSegment)(nil),        // 4: bitlark.ingest.OpenSegment
+	(*StoredSegment)(nil),      // 5: bitlark.ingest.StoredSegment
+	(*Checkpoint)(nil),         // 6: bitlark.ingest.Checkpoint
+	(*Message)(nil),            // 7: bitlark.ingest.Message
+	(*Ping)(nil),               // 8: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),        // 9: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),               // 10: bitlark.ingest.Pong
+	(*PairVote)(nil),           // 11: bitlark.ingest.PairVote
+	(*JumpVoteRequest)(nil),    // 12: bitlark.ingest.JumpVoteRequest
+	(*JumpVote)(nil),           // 13: bitlark.ingest.JumpVote
+	(*StreamStatus)(nil),       // 14: bitlark.ingest.StreamStatus
+	(*Append)(nil),             // 15: bitlark.ingest.Append
+	(*AppendAck)(nil),          // 16: bitlark.ingest.AppendAck
+	(*Retain)(nil),             // 17: bitlark.ingest.Retain
+	(*Prepare)(nil),            // 18: bitlark.ingest.Prepare
+	(*Prepared)(nil),           // 19: bitlark.ingest.Prepared
+	(*Activate)(nil),           // 20: bitlark.ingest.Activate
+	(*TailQuery)(nil),          // 21: bitlark.ingest.TailQuery
+	(*TailReport)(nil),         // 22: bitlark.ingest.TailReport
+	(*Assignment)(nil),         // 23: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil),    // 24: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),              // 25: bitlark.ingest.Fetch
+	(*CopyOffer)(nil),          // 26: bitlark.ingest.CopyOffer
+	(*EntryRun)(nil),           // 27: bitlark.ingest.EntryRun
+	(*CopyAccept)(nil),         // 28: bitlark.ingest.CopyAccept
+	(*Fetched)(nil),            // 29: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),       // 30: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),        // 31: bitlark.ingest.LeaseAnswer
+	nil,                        // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil), // 33: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),    // 34: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
-	32, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
-	2,  // 1: bitlark.ingest.Segment.parts:type_name -> bitlark.ingest.Part
-	3,  // 2: bitlark.ingest.Segment.open:type_name -> bitlark.ingest.OpenSegment
-	1,  // 3: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
-	5,  // 4: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
-	7,  // 5: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
-	9,  // 6: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
-	14, // 7: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
-	15, // 8: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
-	16, // 9: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
-	17, // 10: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
-	18, // 11: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
-	19, // 12: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
-	20, // 13: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
-	21, // 14: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
-	24, // 15: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
-	28, // 16: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
-	22, // 17: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
-	23, // 18: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	11, // 19: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
-	12, // 20: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
-	25, // 21: bitlark.ingest.Message.copy_offer:type_name -> bitlark.ingest.CopyOffer
-	27, // 22: bitlark.ingest.Message.copy_accept:type_name -> bitlark.ingest.CopyAccept
-	29, // 23: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
-	30, // 24: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
-	8,  // 25: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
-	8,  // 26: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
-	13, // 27: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
-	10, // 28: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
-	0,  // 29: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
-	1,  // 30: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
-	1,  // 31: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 32: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 33: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	26, // 34: bitlark.ingest.CopyOffer.runs:type_name -> bitlark.ingest.EntryRun
-	1,  // 35: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	29, // 36: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
-	31, // 37: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
-	33, // 38: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
+	3,  // 1: bitlark.ingest.Segment.parts:type_name -> bitlark.ingest.Part
+	4,  // 2: bitlark.ingest.Segment.open:type_name -> bitlark.ingest.OpenSegment
+	1,  // 3: bitlark.ingest.Segment.rendition_tails:type_name -> bitlark.ingest.Segment
+	2,  // 4: bitlark.ingest.Segment.pending_numbers:type_name -> bitlark.ingest.PendingNumber
+	1,  // 5: bitlark.ingest.StoredSegment.segment:type_name -> bitlark.ingest.Segment
+	6,  // 6: bitlark.ingest.StoredSegment.checkpoint:type_name -> bitlark.ingest.Checkpoint
+	8,  // 7: bitlark.ingest.Message.ping:type_name -> bitlark.ingest.Ping
+	10, // 8: bitlark.ingest.Message.pong:type_name -> bitlark.ingest.Pong
+	15, // 9: bitlark.ingest.Message.append:type_name -> bitlark.ingest.Append
+	16, // 10: bitlark.ingest.Message.append_ack:type_name -> bitlark.ingest.AppendAck
+	17, // 11: bitlark.ingest.Message.retain:type_name -> bitlark.ingest.Retain
+	18, // 12: bitlark.ingest.Message.prepare:type_name -> bitlark.ingest.Prepare
+	19, // 13: bitlark.ingest.Message.prepared:type_name -> bitlark.ingest.Prepared
+	20, // 14: bitlark.ingest.Message.activate:type_name -> bitlark.ingest.Activate
+	21, // 15: bitlark.ingest.Message.tail_query:type_name -> bitlark.ingest.TailQuery
+	22, // 16: bitlark.ingest.Message.tail_report:type_name -> bitlark.ingest.TailReport
+	25, // 17: bitlark.ingest.Message.fetch:type_name -> bitlark.ingest.Fetch
+	29, // 18: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
+	23, // 19: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
+	24, // 20: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
+	12, // 21: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
+	13, // 22: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
+	26, // 23: bitlark.ingest.Message.copy_offer:type_name -> bitlark.ingest.CopyOffer
+	28, // 24: bitlark.ingest.Message.copy_accept:type_name -> bitlark.ingest.CopyAccept
+	30, // 25: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
+	31, // 26: bitlark.ingest.Message.lease_answer:type_name -> bitlark.ingest.LeaseAnswer
+	9,  // 27: bitlark.ingest.Ping.streams:type_name -> bitlark.ingest.StreamEpoch
+	9,  // 28: bitlark.ingest.Ping.vote_requests:type_name -> bitlark.ingest.StreamEpoch
+	14, // 29: bitlark.ingest.Pong.streams:type_name -> bitlark.ingest.StreamStatus
+	11, // 30: bitlark.ingest.Pong.votes:type_name -> bitlark.ingest.PairVote
+	0,  // 31: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
+	1,  // 32: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
+	1,  // 33: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
+	1,  // 34: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 35: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	27, // 36: bitlark.ingest.CopyOffer.runs:type_name -> bitlark.ingest.EntryRun
+	1,  // 37: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	30, // 38: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	32, // 39: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	34, // 40: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_streamlog_logpb_messages_proto_init() }
@@ -2902,7 +3095,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 	if File_internal_streamlog_logpb_messages_proto != nil {
 		return
 	}
-	file_internal_streamlog_logpb_messages_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_streamlog_logpb_messages_proto_msgTypes[6].OneofWrappers = []any{
 		(*Message_Ping)(nil),
 		(*Message_Pong)(nil),
 		(*Message_Append)(nil),
@@ -2930,7 +3123,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_messages_proto_rawDesc), len(file_internal_streamlog_logpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

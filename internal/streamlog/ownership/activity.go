@@ -221,8 +221,8 @@ func (b *broadcastActivity) observeUpload(request *Request) {
 // getBusyTime returns how long an upload protects the current broadcast from a competitor.
 func (b *broadcastActivity) getBusyTime() time.Duration {
 	s := b.stream
-	if s.tail.BroadcastID == s.record.BroadcastID && s.tail.PartCount == 0 {
-		return 2 * s.tail.Duration
+	if tail := s.tail.GetRenditionTail(0); tail.BroadcastID == s.record.BroadcastID && tail.PartCount == 0 && !tail.IsGap {
+		return 2 * tail.Duration
 	}
 	return 2 * DefaultDuration
 }

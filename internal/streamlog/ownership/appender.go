@@ -24,20 +24,27 @@ type unsavedEntry struct {
 
 func (u *unsavedEntry) getKey() entryKey { return entryKey{u.Epoch, u.GetPosition()} }
 
+// publishedRendition is what the Origin has last received of one rendition.
+type publishedRendition struct {
+	// openParts are those of the newest segment, until it is closed.
+	openParts   []*segment.Part
+	newestWhole *segment.Segment
+}
+
 // appender saves entries on both holders, one at a time.
 type appender struct {
 	stream *stream
 
-	// pending is the only entry that is being saved. Each epoch resets it and the next two fields.
+	// pending is the only entry that is being saved. Each epoch resets it and the next three fields.
 	pending   *unsavedEntry
 	observers observerCache
 	appendLag appendLag
+	saveTimes saveTimes
 
 	// enteredAt is when this server last became a holder of an epoch.
 	enteredAt time.Time
-	// openParts are the published parts of the newest segment, until it is closed. newestWhole is the last published segment.
-	openParts   []*segment.Part
-	newestWhole *segment.Segment
+	// published is by the index of the rendition.
+	published [segment.MaxRenditionCount]publishedRendition
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend *unsavedEntry
 	// receiptWriteCount is the number of receipts that are being written.
@@ -50,9 +57,9 @@ type appender struct {
 
 // leaveEpoch returns the entry that was in flight, or nil.
 func (a *appender) leaveEpoch() (pending *unsavedEntry) {
-	pending, a.pending, a.observers, a.appendLag = a.pending, nil, observerCache{}, appendLag{}
+	pending, a.pending, a.observers, a.appendLag, a.saveTimes = a.pending, nil, observerCache{}, appendLag{}, saveTimes{}
 	if a.stream.role == roleNone {
-		a.openParts, a.newestWhole = nil, nil
+		clear(a.published[:])
 	}
 	return pending
 }
@@ -79,8 +86,8 @@ func (a *appender) canStartEntry() bool {
 // startEntry writes record, which has the next position, to the owner's disk.
 func (a *appender) startEntry(record metadata.SegmentRecord, body []byte) {
 	a.pending = &unsavedEntry{SegmentRecord: record, body: body}
-	// This precedes the write, from which a witness could later restore the segment. A retried part could not restore its entry.
-	if record.PartCount == 0 {
+	// This precedes the write, from which a witness could later restore the segment. A retried part or section could not restore its entry.
+	if record.PartCount == 0 && record.Multiplex == nil {
 		a.announceAssignment(record)
 	}
 	a.stream.window.storeEntry(newEntry(a.stream.node.now, record, false), body)
@@ -124,7 +131,7 @@ func (a *appender) handleAppend(record metadata.SegmentRecord, body []byte) {
 	case record.GetPosition() <= s.tail.GetPosition():
 		a.sendAppendAck()
 	case s.isOpen() && a.pending == nil && record.GetPosition() == s.getNextPosition():
-		if a.pending = received; !record.IsClosedShort() {
+		if a.pending = received; record.GetBodySize() > 0 {
 			s.activity.observeAppend(received.replicatingAt)
 		}
 		stored := newEntry(now, record, true)
@@ -165,6 +172,7 @@ func (a *appender) commitPending() {
 	saved := a.pending
 	if s.role == roleOwner {
 		a.recordAppendLag()
+		a.saveTimes.observeSave(s.node.now, saved.SegmentRecord)
 	}
 	a.pending, s.tail = nil, saved.SegmentRecord
 	s.window.markSaved(s.node.now, saved.getKey())
@@ -174,30 +182,38 @@ func (a *appender) commitPending() {
 	}
 }
 
-// publishEntry passes the content of saved to the Origin, and then its segment if that is closed and openParts has all of it.
+// publishEntry passes the content of saved to the Origin.
 func (a *appender) publishEntry(saved *unsavedEntry) {
-	origin, location := a.stream.node.effects, a.stream.record.GetLocation()
-	whole := &segment.Segment{Info: saved.Info, SavedAt: saved.replicatingAt, Body: saved.body}
-	if len(a.openParts) > 0 && a.openParts[0].Segment.Number != saved.Number {
-		a.openParts = nil
+	for _, section := range saved.ListSections() {
+		end := section.BodyOffset + section.GetBodySize()
+		a.publishSection(section, saved.body[section.BodyOffset:end:end], saved.replicatingAt)
 	}
-	if saved.PartCount > 0 {
-		for _, part := range saved.SplitBody(saved.body, saved.replicatingAt) {
+}
+
+// publishSection passes the parts of section to the Origin, and then its segment if that is closed and openParts has all of it.
+func (a *appender) publishSection(section metadata.SegmentRecord, body []byte, savedAt time.Time) {
+	origin, location, published := a.stream.node.effects, a.stream.record.GetLocation(), &a.published[section.RenditionIndex]
+	whole := &segment.Segment{Info: section.Info, SavedAt: savedAt, Body: body}
+	if len(published.openParts) > 0 && published.openParts[0].Segment.Number != section.Number {
+		published.openParts = nil
+	}
+	if section.PartCount > 0 {
+		for _, part := range section.SplitBody(body, savedAt) {
 			origin.PublishPart(location, part)
-			a.openParts = append(a.openParts, part)
+			published.openParts = append(published.openParts, part)
 		}
-		if saved.Open != nil {
+		if section.Open != nil {
 			return
 		}
-		parts := a.openParts
-		if a.openParts = nil; len(parts) != saved.PartCount {
+		parts := published.openParts
+		if published.openParts = nil; len(parts) != section.PartCount {
 			return
 		}
-		whole.Body = make([]byte, 0, saved.Size)
+		whole.Body = make([]byte, 0, section.Size)
 		for _, part := range parts {
 			whole.Body, whole.Parts = append(whole.Body, part.Body...), append(whole.Parts, part.PartInfo)
 		}
 	}
-	a.newestWhole = whole
+	published.newestWhole = whole
 	origin.PublishSegment(location, whole)
 }

@@ -3,6 +3,8 @@ package ownership
 import (
 	"cmp"
 	"time"
+
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // maxBitrateChangeDelay is how long uploads wait for the record with their bitrate, so that the viewers' reservations
@@ -11,16 +13,41 @@ const maxBitrateChangeDelay = time.Second
 
 // bitrateChange is a declared bitrate of the current broadcast that the owner stores with the next epoch. The zero value is none.
 type bitrateChange struct {
-	bitrateBps  int64
+	declaration
 	requestedAt time.Time
 }
 
-// getBitrate returns the declared bitrate of the broadcast of request, or the one with which request starts it.
+// declaration has the bitrates of a broadcast. With renditions, bitrateBps is that of the default one.
+type declaration struct {
+	bitrateBps int64
+	renditions segment.Renditions
+}
+
+// getDeclaration returns that of the record, or its pending change.
+func (q *requestQueue) getDeclaration() declaration {
+	return cmp.Or(q.bitrateChange.declaration, declaration{q.stream.record.BitrateBps, q.stream.record.Renditions})
+}
+
+// declareStart returns the declaration with which request starts its broadcast.
+func (q *requestQueue) declareStart(request *Request) declaration {
+	renditions := q.getRenditions(request)
+	return declaration{cmp.Or(renditions.GetRendition(0).BitrateBps, q.getBitrate(request)), renditions}
+}
+
+func (q *requestQueue) raisesBitrate(upload *Request) bool {
+	return upload.BitrateBps > q.getBitrate(upload)
+}
+
+// getBitrate returns the declared bitrate of the broadcast or rendition of request, or the one with which request starts it.
 func (q *requestQueue) getBitrate(request *Request) int64 {
 	s := q.stream
 	// An open request keeps the stream's bitrate, because a higher one would admit the waiting viewers again.
-	if request.Open || request.BroadcastID == s.record.BroadcastID {
-		return cmp.Or(q.bitrateChange.bitrateBps, s.record.BitrateBps, s.node.maxBitrateBps)
+	if current := q.getDeclaration(); request.Open || request.BroadcastID == s.record.BroadcastID {
+		if request.Rendition == "" {
+			return cmp.Or(current.bitrateBps, s.node.maxBitrateBps)
+		} else if index, found := current.renditions.FindIndex(request.Rendition); found {
+			return current.renditions.GetRendition(index).BitrateBps
+		}
 	}
 	return cmp.Or(request.BitrateBps, s.node.maxBitrateBps)
 }
@@ -33,14 +60,16 @@ func (q *requestQueue) awaitBitrateChange(upload *Request) bool {
 		return false
 	}
 	now, change := s.node.now, &q.bitrateChange
-	currentBps := cmp.Or(change.bitrateBps, s.record.BitrateBps)
-	declaredBps := max(upload.BitrateBps, currentBps)
-	if s.record.HasHeartbeats && s.tail.BroadcastID != upload.BroadcastID {
-		declaredBps = cmp.Or(upload.BitrateBps, s.node.maxBitrateBps)
+	current := q.getDeclaration()
+	declared := declaration{max(upload.BitrateBps, current.bitrateBps), q.getRenditions(upload)}
+	if !declared.renditions.IsZero() {
+		declared.bitrateBps = declared.renditions.GetRendition(0).BitrateBps
+	} else if s.record.HasHeartbeats && s.tail.BroadcastID != upload.BroadcastID {
+		declared.bitrateBps = cmp.Or(upload.BitrateBps, s.node.maxBitrateBps)
 	}
 	// A change counts as a broadcast start, and leaves half of the burst to real starts.
-	if s.record.AwaitsSegment || (declaredBps != currentBps && q.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
-		*change = bitrateChange{declaredBps, cmp.Or(change.requestedAt, now)}
+	if s.record.AwaitsSegment || (declared != current && q.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
+		*change = bitrateChange{declared, cmp.Or(change.requestedAt, now)}
 	}
 	return s.record.AwaitsSegment || (change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay)
 }

@@ -30,11 +30,11 @@ func (a *appender) extendCeiling() {
 	if !a.canUpdateBroadcast() {
 		return
 	}
-	limit := uint64(maxReservedCount)
-	if s.tail.PartCount > 0 && s.tail.Open == nil && s.node.now.Sub(a.enteredAt) >= partReservationDelay { // One short part is no measure.
+	limit, tail, renditionCount := uint64(maxReservedCount), s.tail.GetRenditionTail(0), max(s.tail.Renditions.GetCount(), 1)
+	if (tail.PartCount > 0 || renditionCount > 1) && tail.Open == nil && s.node.now.Sub(a.enteredAt) >= partReservationDelay { // One short part is no measure.
 		limit = maxPartReservedCount
 	}
-	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(s.tail)), limit)
+	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)
 	if next+count/2 > s.record.Ceiling {
 		extended := s.record
 		extended.Ceiling = next + count

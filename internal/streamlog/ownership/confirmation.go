@@ -20,9 +20,9 @@ func (q *requestQueue) needsConfirmation(request *queuedRequest, outcome *Outcom
 // The backup writes its receipt when it enters the epoch, and the acknowledgement waits until that is durable.
 func (q *requestQueue) isUnconfirmedTail(request *queuedRequest) bool {
 	s := q.stream
-	tail := s.record.Tail
+	tail, hasSection := s.record.Tail.FindSection(request.Rendition)
 	_, hasPart := tail.FindPart(request.Part.GetIndex())
-	return s.role == roleOwner && s.detector.partnerSavedPosition < tail.GetPosition() && !request.End &&
+	return s.role == roleOwner && hasSection && s.detector.partnerSavedPosition < tail.GetPosition() && !request.End &&
 		request.BroadcastID == tail.BroadcastID && request.Index == tail.Index && (hasPart || request.Part == nil)
 }
 

@@ -131,7 +131,7 @@ func (n *Node) expireRetainedEntries() {
 		return
 	}
 	n.deleteRetainedEntries(func(streamPosition) bool { return true })
-	n.retainedEntries, n.retainedSegments = nil, nil
+	n.retainedEntries, n.retainedSegments, n.retainedSections = nil, nil, nil
 }
 
 // deleteRetainedEntries leaves an entry in the log while the window of its stream has it.

@@ -82,13 +82,13 @@ func (m partsModel) listSuccessors(random *rand.Rand) (successors []partsModel) 
 func (m *partsModel) takeBroadcastSteps(takeStep func(name string, apply func(next *partsModel, s *stream))) {
 	for _, name := range []string{"part", "last part", "whole or short"} {
 		takeStep(name, func(next *partsModel, s *stream) {
-			id := s.getNextUploadID(m.record.BroadcastID)
+			id := s.getNextUploadID(&Request{BroadcastID: m.record.BroadcastID})
 			upload := &Request{BroadcastID: m.record.BroadcastID, Index: id.index, Duration: time.Second, Body: []byte(next.steps)}
 			record := s.appender.continueSegment()
 			switch {
 			case name != "whole or short":
 				if upload.Part = (&PartUpload{Index: id.partIndex, IsLast: name == "last part"}); id.partIndex == 0 {
-					record = s.appender.beginSegment(upload)
+					record = s.appender.beginSegment(s.tail, upload)
 				}
 				s.appender.addPart(&record, upload)
 			case s.hasOpenSegment():

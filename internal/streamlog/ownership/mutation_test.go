@@ -76,17 +76,17 @@ func listMutations() []mutation {
 		{"save a part after its predecessor", "parts.go", "uploadID{s.tail.Index, s.tail.PartCount}", "uploadID{s.tail.Index, s.tail.PartCount + 1}", "unmarked gap|two contents"},
 		{"batch only consecutive parts", "parts.go", "request.getUploadID() == uploadID{record.Index, record.PartCount}",
 			"request.Index == record.Index && request.Part.Index >= record.PartCount", "unmarked gap|two contents"},
-		{"mark the successor of a segment that is closed short", "nextentry.go", "!previous.IsClosedShort() && !upload.Run.Discontinuity && !upload.Part.GetDiscontinuity()",
+		{"mark the successor of a segment that is closed short", "nextentry.go", "!previous.IsClosedShort() && !upload.hasDiscontinuity()",
 			"true", "unmarked gap"},
 		{"serve a segment only with all its entries", "numbers.go", " && uint64(len(entries)) == newest.EarlierEntryCount+1", "", "two contents|unmarked gap|not saved twice"},
-		{"publish a segment only with all its parts", "appender.go", "len(parts) != saved.PartCount", "false", "two contents|unmarked gap|not saved twice"},
+		{"publish a segment only with all its parts", "appender.go", "len(parts) != section.PartCount", "false", "two contents|unmarked gap|not saved twice"},
 		{"keep the parts of an abandoned segment", "query.go", "lastNumber = r.GetLastNumber()", "", "early expiry"},
 		{"prove no segment below an unresolved range", "proof.go", "mayHaveNewerSegment(record, number)", "mayHaveNewerSegment(record, tail.GetPosition())", "false proof"},
 		{"model: never close a segment without a seal", "nextentry.go", " && s.tail.Number >= s.record.FirstNumber", "", modelViolation},
 		{"model: raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", modelViolation},
 		{"model: name the newest segment of a resolved range", "proof.go", "number = max(number, r.GetLastWholeNumber())", "", modelViolation},
 		{"model: take down all positions", "takedown.go", "max(record.Ceiling+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
-		{"name the open parts in a proof", "proof.go", "s.tail.Number, s.tail.PartCount", "s.tail.Number, s.tail.PartCount-1", "false proof"},
+		{"name the open parts in a proof", "proof.go", "tail.Number, tail.PartCount", "tail.Number, tail.PartCount-1", "false proof"},
 	}
 }
 

@@ -53,8 +53,8 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	}
 
 	duration := next.Tail.Duration
-	if s.requests.bitrateChange.bitrateBps != 0 {
-		next.BitrateBps, next.AwaitsSegment = s.requests.bitrateChange.bitrateBps, false
+	if change := s.requests.bitrateChange; change.bitrateBps != 0 {
+		next.BitrateBps, next.Renditions, next.AwaitsSegment = change.bitrateBps, change.renditions, false
 	}
 	if change := s.requests.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
 		next.Run = s.requests.buildRunMark(change)
@@ -63,7 +63,8 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 		}
 		endBroadcast(&next)
 		if next.Live, next.IdleTime, next.OverdueSinceNanos = !change.End, 0, 0; next.Live {
-			next.BroadcastID, next.BitrateBps, duration = change.BroadcastID, s.requests.getBitrate(change), change.Duration
+			declared := s.requests.declareStart(change)
+			next.BroadcastID, next.BitrateBps, next.Renditions, duration = change.BroadcastID, declared.bitrateBps, declared.renditions, change.Duration
 			next.HasHeartbeats, next.AwaitsSegment = change.Open, change.Open && !previous.GetLocation().Live
 		}
 	}

@@ -84,6 +84,8 @@ type Node struct {
 	retainedEntries map[streamPosition]*entry
 	// retainedSegments has the newest entry that retainedEntries has had of each segment.
 	retainedSegments map[streamNumber]*entry
+	// retainedSections indexes the entries with renditions that retainedEntries has had, by stream.
+	retainedSections map[string]*sectionIndex
 	// expectedRepair is the recent peak of the rate that suspected partners will cause.
 	expectedRepair recentRate
 
@@ -116,6 +118,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		assignments:        make(map[string][]assignment),
 		retainedEntries:    make(map[streamPosition]*entry),
 		retainedSegments:   make(map[streamNumber]*entry),
+		retainedSections:   make(map[string]*sectionIndex),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 	}

@@ -41,10 +41,10 @@ func (s *stream) rankBackupsWithinLinks(roster *cluster.Roster, ownerID cluster.
 	candidates := n.backups.getCandidates(roster, ownerID)
 	ranking := candidates.rankBackups(s.name)
 	backbone.SortBackups(roster, ownerID, ranking[:len(candidates.partners)+len(candidates.distant)], func(region string) int64 {
-		saveBps := cmp.Or(s.record.BitrateBps, n.maxBitrateBps)
+		saveBps := cmp.Or(s.record.SumBitrates(), n.maxBitrateBps)
 		for _, other := range n.streams {
 			if record := &other.record; other != s && record.Live && record.Owner.ID == ownerID && roster.GetRegion(record.Backup.ID) == region {
-				saveBps += record.BitrateBps
+				saveBps += record.SumBitrates()
 			}
 		}
 		return saveBps

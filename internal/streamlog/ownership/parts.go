@@ -34,7 +34,11 @@ func (p *PartUpload) GetIndex() int {
 // GetDiscontinuity returns false for nil.
 func (p *PartUpload) GetDiscontinuity() bool { return p != nil && p.Index == 0 && p.Discontinuity }
 
-// uploadID orders the uploads of one broadcast.
+func (r *Request) hasDiscontinuity() bool {
+	return r.Discontinuity || r.Run.Discontinuity || r.Part.GetDiscontinuity()
+}
+
+// uploadID orders the uploads of one rendition of a broadcast.
 type uploadID struct {
 	index     uint64
 	partIndex int
@@ -47,21 +51,28 @@ func (id uploadID) precedes(other uploadID) bool {
 func (r *Request) getUploadID() uploadID { return uploadID{r.Index, r.Part.GetIndex()} }
 
 func (r *Request) describeUpload() string {
-	if r.Part == nil {
-		return fmt.Sprintf("index %d", r.Index)
+	description := fmt.Sprintf("index %d", r.Index)
+	if r.Part != nil {
+		description = fmt.Sprintf("part %d of %s", r.Part.Index, description)
 	}
-	return fmt.Sprintf("part %d of index %d", r.Part.Index, r.Index)
+	if r.Rendition != "" {
+		description += " in rendition " + r.Rendition
+	}
+	return description
 }
 
 func getLastUploadID(saved metadata.SegmentRecord) uploadID {
 	return uploadID{saved.Index, max(saved.PartCount-1, 0)}
 }
 
-// getNextUploadID returns the upload of broadcastID whose predecessor is the tail, or the first of a broadcast.
-func (s *stream) getNextUploadID(broadcastID string) uploadID {
+// getNextUploadID returns the upload in the broadcast and rendition of request whose predecessor is the newest saved one, or the first of a broadcast.
+func (s *stream) getNextUploadID(request *Request) uploadID {
 	switch {
-	case s.tail.BroadcastID != broadcastID:
+	case s.tail.BroadcastID != request.BroadcastID:
 		return uploadID{}
+	case s.tail.Multiplex != nil:
+		index, _ := s.tail.Renditions.FindIndex(request.Rendition)
+		return s.getNextRenditionUploadID(index)
 	case s.hasOpenSegment():
 		return uploadID{s.tail.Index, s.tail.PartCount}
 	}
@@ -70,20 +81,28 @@ func (s *stream) getNextUploadID(broadcastID string) uploadID {
 
 // isOpenSegmentStalled reports whether the broadcast has saved no part for its timeout. Heartbeats can keep it live for longer.
 func (s *stream) isOpenSegmentStalled() bool {
-	tail := s.window.byPosition[s.tail.GetPosition()]
-	return tail != nil && s.node.now.Sub(timing.GetLater(tail.savedAt, s.appender.enteredAt)) > broadcastTimeout && s.requests.findFirstReady() < 0
+	tail, savedAt := s.window.byPosition[s.tail.GetPosition()], s.appender.saveTimes.latestAt
+	if tail != nil && tail.Multiplex == nil {
+		savedAt = tail.savedAt
+	}
+	return tail != nil && s.node.now.Sub(timing.GetLater(savedAt, s.appender.enteredAt)) > broadcastTimeout && s.requests.findFirstReady() < 0
 }
 
 func (q *requestQueue) isNextPart(request *Request) bool {
 	s := q.stream
-	return request.Part != nil && request.BroadcastID == s.record.BroadcastID && request.getUploadID() == s.getNextUploadID(request.BroadcastID)
+	return request.Part != nil && request.BroadcastID == s.record.BroadcastID && request.getUploadID() == s.getNextUploadID(request)
+}
+
+// isPassed reports whether the broadcast of the tail has saved request, or can no longer save it.
+func (q *requestQueue) isPassed(request *Request) bool {
+	return request.getUploadID().precedes(q.stream.getNextUploadID(request))
 }
 
 // awaitsPredecessor reports whether request is a part that this server could save if an earlier upload were saved.
 func (q *requestQueue) awaitsPredecessor(request *Request) bool {
 	s := q.stream
 	return request.Part != nil && !request.Part.GetDiscontinuity() && (s.role == roleOwner || s.isVacant()) &&
-		s.getNextUploadID(request.BroadcastID).precedes(request.getUploadID()) && !hasEnded(s.record, request.BroadcastID)
+		s.getNextUploadID(request).precedes(request.getUploadID()) && !hasEnded(s.record, request.BroadcastID) && q.checkRendition(request) == nil
 }
 
 // findFirstReady returns the index of the first queued request that others must wait for, or -1. A saved part
@@ -104,7 +123,7 @@ func (q *requestQueue) explainMissingPredecessor(request *queuedRequest) *api.Pr
 	if !q.awaitsPredecessor(&request.Request) || !isCurrent || s.appender.pending != nil || s.coordinator.transition != nil {
 		return nil
 	}
-	next := s.getNextUploadID(request.BroadcastID)
+	next := s.getNextUploadID(&request.Request)
 	return api.NewProblem(http.StatusConflict, api.ProblemPredecessorMissing,
 		"%s of broadcast %q is early, expected part %d of index %d, or a part 0 with %s: true",
 		request.describeUpload(), request.BroadcastID, next.partIndex, next.index, api.HeaderDiscontinuity)
@@ -128,31 +147,33 @@ func (q *requestQueue) startParts(first *queuedRequest) {
 	a := &q.stream.appender
 	record := a.continueSegment()
 	if first.Part.Index == 0 {
-		record = a.beginSegment(&first.Request)
+		record = a.beginSegment(q.stream.tail, &first.Request)
 	}
-	var bodies [][]byte
-	for next := first; next != nil; next = q.findNextPart(record) {
-		a.addPart(&record, &next.Request)
-		q.assignRequest(next, record)
-		bodies = append(bodies, next.Body)
+	bodies := q.addParts(&record, first, q.stream.node.maxSegmentBytes)
+	a.startEntry(record, joinBodies(bodies))
+}
+
+// addParts extends record by first, and by its queued successors up to maxBytes in all. It returns their bodies.
+func (q *requestQueue) addParts(record *metadata.SegmentRecord, first *queuedRequest, maxBytes int) (bodies [][]byte) {
+	for next := first; next != nil && (next == first || len(next.Body) <= maxBytes); next = q.findNextPart(*record) {
+		q.stream.appender.addPart(record, &next.Request)
+		q.assignRequest(next, *record)
+		bodies, maxBytes = append(bodies, next.Body), maxBytes-len(next.Body)
 	}
-	body := first.Body
-	if len(bodies) > 1 {
-		body = slices.Concat(bodies...)
-	}
-	a.startEntry(record, body)
+	return bodies
 }
 
 // findNextPart returns the queued request that can extend record, or nil. One that needs a decision begins the next entry.
 func (q *requestQueue) findNextPart(record metadata.SegmentRecord) *queuedRequest {
 	index := slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
-		return request.BroadcastID == record.BroadcastID && request.Part != nil && request.getUploadID() == uploadID{record.Index, record.PartCount}
+		return request.BroadcastID == record.BroadcastID && request.Rendition == record.GetRenditionName() && request.Part != nil &&
+			request.getUploadID() == uploadID{record.Index, record.PartCount}
 	})
 	if index < 0 || record.Open == nil {
 		return nil
 	}
 	next := q.queued[index]
-	if !q.hasCurrentKey(next) || next.BitrateBps > q.getBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(record.Info, &next.Request), q.checkRates(&next.Request)) != nil {
+	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(record.Info, &next.Request), q.checkRates(&next.Request)) != nil {
 		return nil
 	}
 	return next

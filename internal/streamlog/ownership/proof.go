@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
@@ -30,28 +31,39 @@ func (d *failureDetector) proveByRecord(validAt time.Time) {
 func (d *failureDetector) publishProof(validAt time.Time) {
 	s := d.stream
 	d.provedAt = timing.GetLater(d.provedAt, validAt)
-	newestNumber, isKnown := findNewestWholeNumber(s.record, s.tail)
+	for index := range max(s.tail.Renditions.GetCount(), 1) {
+		d.publishRenditionProof(s.tail.GetRenditionTail(index), validAt)
+	}
+}
+
+// publishRenditionProof is publishProof for the rendition whose newest section is tail.
+func (d *failureDetector) publishRenditionProof(tail metadata.SegmentRecord, validAt time.Time) {
+	s := d.stream
+	newestNumber, isKnown := findNewestWholeNumber(s.record, tail)
 	if !isKnown {
 		return
 	}
 	location := s.record.GetLocation()
 	proof := segment.Proof{
+		RenditionRef: tail.RenditionRef,
 		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
 	}
-	if s.hasOpenSegment() {
-		proof.OpenNumber, proof.OpenPartCount = s.tail.Number, s.tail.PartCount
+	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(tail.RenditionIndex)) {
+		proof.OpenNumber, proof.OpenPartCount = tail.Number, tail.PartCount
 	}
 	s.node.effects.PublishProof(location, proof)
 }
 
 // findNewestWholeNumber returns the number of the newest closed segment of a log that ends with tail. If a jump precedes
-// an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber.
+// an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber. If that range
+// has renditions, the record does not tell which of them have closed its last numbers.
 func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.SegmentRecord) (number uint64, isKnown bool) {
 	number = tail.GetWholeNumber()
 	for _, r := range record.Ranges {
-		if !r.Unresolved && r.GetLastWholeNumber() >= r.GetFirstNumber() {
+		if !r.Unresolved && !r.HasRenditions && r.GetLastWholeNumber() >= r.GetFirstNumber() {
 			number = max(number, r.GetLastWholeNumber())
 		}
 	}
-	return number, !mayHaveNewerSegment(record, number)
+	isOmitted := func(r metadata.EpochRange) bool { return r.IsResolvedLate && r.GetLastNumber() > number }
+	return number, !mayHaveNewerSegment(record, number) && !slices.ContainsFunc(record.Ranges, isOmitted)
 }

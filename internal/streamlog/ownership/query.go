@@ -13,6 +13,8 @@ import (
 // Target names a whole segment or one part.
 type Target struct {
 	Number uint64
+	// Rendition is a selector, as in segment.Renditions.
+	Rendition string
 	// PartIndex is unused unless IsPart is true.
 	PartIndex int
 	IsPart    bool
@@ -44,19 +46,19 @@ func isAbsent(record metadata.StreamRecord, target Target) bool {
 // LookUpTarget returns what this server knows about target. The response has no body.
 func (n *Node) LookUpTarget(now time.Time, name string, target Target) *logpb.ReadResponse {
 	n.beginEvent(now)
-	if retained := n.listRetainedEntries(name, target.Number).selectTarget(target); retained != nil {
+	if retained := n.listRetainedEntries(name, target.Number, target.Rendition).selectTarget(target); retained != nil {
 		return newStoredResponse(now, retained)
 	}
 	s, response := n.streamsByName[name], &logpb.ReadResponse{}
 	if s == nil {
 		return response
 	}
-	entries := s.window.listEntries(s.window.byNumber[target.Number])
+	entries := s.window.listSegmentEntries(target.Number, target.Rendition)
 	switch stored := entries.selectTarget(target); {
 	case stored != nil:
 		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
-	case isAbsent(s.record, target) || s.isAfterLastPart(target, entries.getNewest()) || (s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
+	case isAbsent(s.record, target) || s.isAbandoned(target) || s.isAfterLastPart(target, entries.getNewest()) || (s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
 		response.Status = logpb.ReadStatus_READ_STATUS_EXPIRED
 	case s.isAboveTail(target) && s.isOpen() && s.detector.isTrusted():
 		response.Status = logpb.ReadStatus_READ_STATUS_ABOVE_TAIL
@@ -76,14 +78,18 @@ func (entries segmentEntries) selectTarget(target Target) segmentEntries {
 	return nil
 }
 
+func (entries segmentEntries) deleteDamaged() segmentEntries {
+	return slices.DeleteFunc(entries, func(e *entry) bool { return !e.isIntact() })
+}
+
 // isAfterLastPart reports whether target is a part that its closed or abandoned segment does not have. newest is the
 // newest served entry of that segment, or nil.
 func (s *stream) isAfterLastPart(target Target, newest *entry) bool {
-	if !target.IsPart || newest == nil || target.PartIndex < max(newest.PartCount, 1) {
+	if !target.IsPart || newest == nil || (target.PartIndex < max(newest.PartCount, 1) && !newest.IsGap) {
 		return false
 	}
-	if newest.Open == nil {
-		return true
+	if newest.Open == nil || !newest.Renditions.IsZero() { // isAbandoned covers an open section.
+		return newest.Open == nil
 	}
 	own, _ := s.record.FindRange(newest.GetPosition())
 	_, isContinued := s.record.FindRange(newest.GetPosition() + 1)
@@ -97,6 +103,9 @@ func (s *stream) hasExpired(target Target, newest *entry) bool {
 }
 
 func (s *stream) isAboveTail(target Target) bool {
+	if s.tail.Multiplex != nil {
+		return target.Number >= s.getNextNumber() || lacksTarget(s.tail, s.getMultiplex(), target)
+	}
 	isSavedPart := target.IsPart && s.hasOpenSegment() && target.Number == s.tail.Number && target.PartIndex < s.tail.PartCount
 	return target.Number >= s.getNextNumber() && !isSavedPart
 }
@@ -113,8 +122,8 @@ func newStoredResponse(now time.Time, stored segmentEntries) *logpb.ReadResponse
 }
 
 // DescribeStream returns the route and the state of repair, and with listSegments also the intact
-// entries and whole segments.
-func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *logpb.DescribeResponse {
+// entries, and the whole segments of the rendition that selector resolves to.
+func (n *Node) DescribeStream(now time.Time, name string, listSegments bool, selector string) *logpb.DescribeResponse {
 	n.beginEvent(now)
 	s := n.streamsByName[name]
 	if s == nil {
@@ -129,9 +138,13 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool) *lo
 	}
 	var positions []uint64
 	for _, number := range slices.Sorted(maps.Keys(s.window.byNumber)) {
-		intact := slices.DeleteFunc(s.window.listEntries(s.window.byNumber[number]), func(e *entry) bool { return !e.isIntact() })
+		newest := s.window.byNumber[number]
+		intact := s.window.listEntries(newest).deleteDamaged()
 		for _, e := range intact {
 			positions = append(positions, e.GetPosition())
+		}
+		if newest.Multiplex != nil {
+			intact = s.window.sections.listSections(number, selector).deleteDamaged()
 		}
 		if intact.isWhole() {
 			closing := intact.getNewest().SegmentRecord
@@ -182,7 +195,7 @@ type Summary struct {
 func (n *Node) GetCopyBps() (copyBps int64) {
 	for _, s := range n.streams {
 		if s.role == roleOwner && s.record.Live {
-			copyBps += s.record.BitrateBps
+			copyBps += s.record.SumBitrates()
 		}
 	}
 	return copyBps

@@ -20,7 +20,7 @@ const (
 	startInterval = 5 * time.Second
 )
 
-// rateLimit charges each segment of a broadcast from the time at which a real-time encoder had it,
+// rateLimit charges each segment of one rendition of a broadcast from the time at which a real-time encoder had it,
 // so a delay of any cause uses none of the burst. The zero value assumes maxUploadDelay.
 type rateLimit struct {
 	// encodedAt is when a real-time encoder had the last accepted segment.
@@ -57,8 +57,9 @@ func (q *requestQueue) chargeBroadcastStart() {
 // chargeUpload returns the state of the rate limit that includes request.
 func (q *requestQueue) chargeUpload(request *Request) rateLimit {
 	s := q.stream
-	now, limit := s.node.now, q.rateLimit
-	if request.BroadcastID != s.tail.BroadcastID {
+	index, _ := q.getRenditions(request).FindIndex(request.Rendition)
+	now, limit := s.node.now, q.rateLimits[index]
+	if request.BroadcastID != s.tail.SelectRenditionTail(request.Rendition).BroadcastID {
 		limit.encodedAt, limit.paidUntil = now, time.Time{}
 	}
 	limit.encodedAt = timing.GetEarlier(timing.GetLater(limit.encodedAt.Add(request.Duration), now.Add(-maxUploadDelay)), now)

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// maxQueuedRequests applies for each rendition.
 	maxQueuedRequests = 32
 	// maxWindowEntries bounds the index of one stream. It allows about 100 entries a second.
 	maxWindowEntries = 32_000
@@ -31,7 +32,12 @@ type Request struct {
 	CancelsStart bool
 	Index        uint64
 	Duration     time.Duration
-	// BitrateBps is 0 if the upload declares no bitrate.
+	// Renditions are those that the upload declares, and Rendition is the name of its own. Both are zero without renditions.
+	Renditions segment.Renditions
+	Rendition  string
+	// Discontinuity is true if a whole segment does not continue the previous one.
+	Discontinuity bool
+	// BitrateBps is 0 if the upload declares no bitrate. With renditions, it is that of Rendition.
 	BitrateBps  int64
 	ContentType string
 	Body        []byte
@@ -54,8 +60,9 @@ type Request struct {
 
 // isOriginOf reports whether a request with the same ID has created saved.
 func (r *Request) isOriginOf(saved metadata.SegmentRecord) bool {
-	part, found := saved.FindPart(r.Part.GetIndex())
-	return found && r.ID != 0 && r.ID == part.RequestID
+	section, hasSection := saved.FindSection(r.Rendition)
+	part, found := section.FindPart(r.Part.GetIndex())
+	return hasSection && found && r.ID != 0 && r.ID == part.RequestID
 }
 
 // Outcome is the answer to a Request.
@@ -91,8 +98,9 @@ type requestQueue struct {
 
 	queued []*queuedRequest
 	// deferred requests wait for a confirmation of the epoch.
-	deferred  []*queuedRequest
-	rateLimit rateLimit
+	deferred []*queuedRequest
+	// rateLimits is by the index of the rendition.
+	rateLimits [segment.MaxRenditionCount]rateLimit
 	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
 	startsPaidUntil time.Time
 	bitrateChange   bitrateChange
@@ -100,7 +108,8 @@ type requestQueue struct {
 
 func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
 	q.bitrateChange = bitrateChange{}
-	if record := q.stream.record; record.BroadcastID != "" && (record.BroadcastID != previous.BroadcastID || record.BitrateBps != previous.BitrateBps) {
+	if record := q.stream.record; record.BroadcastID != "" &&
+		(record.BroadcastID != previous.BroadcastID || record.BitrateBps != previous.BitrateBps || record.Renditions != previous.Renditions) {
 		q.chargeBroadcastStart()
 	}
 }
@@ -109,8 +118,8 @@ func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
 func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
-	if len(s.requests.queued)+len(s.requests.deferred) >= maxQueuedRequests {
-		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, maxQueuedRequests)})
+	if count := len(s.requests.queued) + len(s.requests.deferred); count >= maxQueuedRequests*max(1, request.Renditions.GetCount(), s.record.Renditions.GetCount()) {
+		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, count)})
 		return
 	}
 	if request.CancelsStart && len(s.requests.queued) > 0 { // A queued upload is saved, or cancels the start after its own refusal.
@@ -165,6 +174,8 @@ func (q *requestQueue) advanceRequests() {
 	}
 	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
 		s.appender.closeShort()
+	} else if s.appender.canStartEntry() && s.hasOverdueRendition() && q.findFirstReady() < 0 { // Otherwise the next upload's entry has the gap.
+		q.startMultiplexedEntry(nil, false)
 	}
 }
 
@@ -233,6 +244,8 @@ func (q *requestQueue) hasCurrentKey(request *queuedRequest) bool {
 // startSave starts the next entry for request, which checkUpload accepts.
 func (q *requestQueue) startSave(request *queuedRequest) {
 	switch a := &q.stream.appender; {
+	case request.Rendition != "":
+		q.startMultiplexedEntry(request, false)
 	case q.stream.hasOpenSegment() && !q.isNextPart(&request.Request):
 		a.closeShort()
 	case request.Part != nil:
@@ -245,20 +258,31 @@ func (q *requestQueue) startSave(request *queuedRequest) {
 }
 
 func (q *requestQueue) assignRequest(request *queuedRequest, record metadata.SegmentRecord) {
-	q.rateLimit, request.assigned = q.chargeUpload(&request.Request), entryKey{record.Epoch, record.GetPosition()}
+	q.rateLimits[record.RenditionIndex], request.assigned = q.chargeUpload(&request.Request), entryKey{record.Epoch, record.GetPosition()}
 }
 
-// findUpload returns the saved entry that has the part of request, or that closes its whole segment.
+// findUpload returns the saved entry or section that has the part of request, or that closes its whole segment.
 func (q *requestQueue) findUpload(request *Request) (saved metadata.SegmentRecord, digest segment.Digest, found bool) {
 	w := &q.stream.window
-	candidates := []metadata.SegmentRecord{q.stream.tail}
-	for _, e := range w.listEntries(w.byUpload[uploadKey{request.BroadcastID, request.Index}]) {
+	key := uploadKey{request.BroadcastID, request.Index}
+	var candidates []metadata.SegmentRecord
+	if tail, found := q.stream.tail.FindSection(request.Rendition); found {
+		candidates = append(candidates, tail)
+	}
+	var entries segmentEntries
+	if request.Rendition == "" {
+		entries = w.listEntries(w.byUpload[key])
+	} else if number := w.sections.numbers[key]; number >= w.findFirstNumber(w.expiredThrough) { // A section may outlast the start of its number.
+		entries = w.sections.listSections(number, request.Rendition)
+	}
+	for _, e := range entries {
 		candidates = append(candidates, e.SegmentRecord)
 	}
 	for _, saved := range slices.Backward(candidates) {
 		part, hasPart := saved.FindPart(request.Part.GetIndex())
 		switch {
 		case saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.GetPosition() <= w.expiredThrough:
+		case saved.IsGap || saved.Multiplex != nil || saved.GetRenditionName() != request.Rendition:
 		case request.Part == nil && saved.Open == nil:
 			return saved, saved.Digest, true
 		case request.Part != nil && hasPart:
@@ -292,7 +316,7 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 		}
 	}
 	outcome := &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
-	if whole := s.appender.newestWhole; outcome.Created && (request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
+	if whole := s.appender.published[saved.RenditionIndex].newestWhole; outcome.Created && (request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
 		outcome.Whole = whole
 	}
 	return outcome
@@ -301,7 +325,7 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 // checkUpload returns the reason why a new upload must not be saved, or nil.
 func (q *requestQueue) checkUpload(request *Request) *api.Problem {
 	s := q.stream
-	if problem := cmp.Or(q.checkInterruption(request), q.checkRun(request)); problem != nil {
+	if problem := cmp.Or(q.checkInterruption(request), q.checkRun(request), q.checkRendition(request)); problem != nil {
 		return problem
 	}
 	switch {
@@ -311,7 +335,7 @@ func (q *requestQueue) checkUpload(request *Request) *api.Problem {
 		if problem := q.checkReplacement(); problem != nil && !q.supersedesRun(request) {
 			return problem
 		}
-	case s.tail.BroadcastID == request.BroadcastID && request.Index <= s.tail.Index && !q.isNextPart(request):
+	case q.isPassed(request):
 		if q.mayBeMissing(request) {
 			return newUnavailable("the window of stream %q is being repaired", s.name)
 		}
@@ -319,7 +343,7 @@ func (q *requestQueue) checkUpload(request *Request) *api.Problem {
 			"%s of broadcast %q was passed over or has expired; the last index is %d", request.describeUpload(), request.BroadcastID, s.tail.Index)
 	}
 	if request.Part.GetIndex() > 0 && q.isNextPart(request) {
-		if problem := q.checkSegmentLimits(s.tail.Info, request); problem != nil {
+		if problem := q.checkSegmentLimits(s.tail.SelectRenditionTail(request.Rendition).Info, request); problem != nil {
 			return problem
 		}
 	}
@@ -367,7 +391,8 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 		if saved.BroadcastID != request.BroadcastID {
 			return hasEndedBefore(s.record, saved.BroadcastID, request.BroadcastID)
 		}
-		return getLastUploadID(saved).precedes(request.getUploadID())
+		saved = saved.SelectRenditionTail(request.Rendition)
+		return saved.BroadcastID != request.BroadcastID || getLastUploadID(saved).precedes(request.getUploadID())
 	}
 	for _, e := range s.window.byPosition {
 		if isAboveMissing(e.SegmentRecord) {

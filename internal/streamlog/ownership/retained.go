@@ -19,8 +19,13 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) boo
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
 		// One server must have all entries of a segment, so the last one decides for the others too.
-		last := n.retainedSegments[streamNumber{key.stream, retained.Number}]
-		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && last.Open == nil && s.repair.isRepairSource(last.getKey())
+		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && !slices.ContainsFunc(retained.ListSections(), func(section metadata.SegmentRecord) bool {
+			last := n.retainedSegments[streamNumber{key.stream, section.Number}]
+			if retained.Multiplex != nil {
+				last = n.listRetainedEntries(key.stream, section.Number, section.GetRenditionName()).getNewest()
+			}
+			return last == nil || last.Open != nil || !s.repair.isRepairSource(last.getKey())
+		})
 		if !isRecorded && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
 		}
@@ -107,11 +112,21 @@ func (n *Node) retainEntry(stream string, e *entry) {
 	if key := (streamNumber{stream, e.Number}); e.isNewerThan(n.retainedSegments[key]) {
 		n.retainedSegments[key] = e
 	}
+	if e.Multiplex != nil {
+		n.retainedSections[stream] = cmp.Or(n.retainedSections[stream], &sectionIndex{})
+		n.retainedSections[stream].addEntry(e)
+	}
 }
 
-// listRetainedEntries returns the durable entries of a segment of an earlier generation.
-func (n *Node) listRetainedEntries(stream string, number uint64) segmentEntries {
-	return collectEntries(n.retainedSegments[streamNumber{stream, number}], func(position uint64) *entry {
+// listRetainedEntries returns the durable entries or sections of a segment of an earlier generation.
+func (n *Node) listRetainedEntries(stream string, number uint64, selector string) segmentEntries {
+	newest := n.retainedSegments[streamNumber{stream, number}]
+	if sections := n.retainedSections[stream]; sections != nil && (newest == nil || newest.Multiplex != nil) {
+		return slices.DeleteFunc(sections.listSections(number, selector), func(e *entry) bool {
+			return n.retainedEntries[streamPosition{stream, e.GetPosition()}] == nil
+		})
+	}
+	return collectEntries(newest, func(position uint64) *entry {
 		return n.retainedEntries[streamPosition{stream, position}]
 	})
 }

@@ -20,13 +20,28 @@ type RunFile struct {
 	Discontinuity bool
 }
 
-// getNextRunIndex returns the lowest index that the run of the mark may save.
-func (q *requestQueue) getNextRunIndex() uint64 {
+// getNextRunIndex returns the lowest index that the run of the mark may save in rendition, or in any rendition for "".
+func (q *requestQueue) getNextRunIndex(rendition string) uint64 {
 	s := q.stream
-	if mark := s.record.Run; s.tail.BroadcastID == mark.BroadcastID && mark.Name != 0 {
-		return max(mark.NextIndex, s.tail.Index+1)
+	mark := s.record.Run
+	if s.tail.BroadcastID != mark.BroadcastID || mark.Name == 0 {
+		return mark.NextIndex
 	}
-	return s.record.Run.NextIndex
+	nextIndex := s.tail.Index + 1
+	for index := range s.tail.Renditions.GetCount() {
+		if rendition == "" || rendition == s.tail.Renditions.GetRendition(index).Name {
+			nextIndex = min(nextIndex, s.getNextRenditionUploadID(index).index)
+		}
+	}
+	return max(mark.NextIndex, nextIndex)
+}
+
+// addsRendition reports whether request is a file of the current run in a rendition that its broadcast lacks. ffmpeg does not
+// announce its variants, and the renditions of a broadcast are fixed, so even a late file then starts another broadcast.
+func (q *requestQueue) addsRendition(request *Request) bool {
+	record := &q.stream.record
+	_, found := record.Renditions.FindIndex(request.Rendition)
+	return request.Rendition != "" && !found && request.Run.RunID == record.Run.RunID && record.Run.BroadcastID == record.BroadcastID
 }
 
 // assignRunBroadcast sets the BroadcastID of a request of ffmpeg. A run that outlasts its broadcast gets another one.
@@ -35,9 +50,9 @@ func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
 	if request.Run.Name == 0 || request.assigned != (entryKey{}) {
 		return
 	}
-	if mark := s.record.Run; request.Run.RunID == mark.RunID {
+	if mark := s.record.Run; request.Run.RunID == mark.RunID && !q.addsRendition(&request.Request) {
 		request.BroadcastID = mark.BroadcastID
-		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < q.getNextRunIndex() ||
+		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < q.getNextRunIndex(request.Rendition) ||
 			(!request.Run.FollowsInterruption && q.checkInterruption(&request.Request) != nil) {
 			return
 		}
@@ -47,18 +62,19 @@ func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
 
 // checkRun returns the reason why the mark refuses request, or nil. The Index of an end is that of the run's last file.
 func (q *requestQueue) checkRun(request *Request) *api.Problem {
-	run, mark, nextIndex := request.Run, q.stream.record.Run, q.getNextRunIndex()
-	isSameRun := run.KeyHash == mark.KeyHash && run.Name == mark.Name
+	run, mark, nextIndex := request.Run, q.stream.record.Run, q.getNextRunIndex(request.Rendition)
+	// A run with renditions has VariantHash 0. It supersedes its first variant, which has started alone.
+	isSameRun := run.KeyHash == mark.KeyHash && run.Name == mark.Name && (run.VariantHash != 0 || mark.VariantHash == 0)
 	switch {
 	case run.Name == 0:
 	case run.KeyHash == mark.KeyHash && run.Name < mark.Name:
 		return api.NewSupersededRunProblem(run.Name, mark.Name)
 	case isSameRun && run.VariantHash != mark.VariantHash:
 		return api.NewInvalidRequest("run %d has a second variant, expected one playlist without -var_stream_map", run.Name)
-	case isSameRun && !request.End && request.Index < nextIndex && !q.mayBeMissing(request):
+	case isSameRun && !request.End && request.Index < nextIndex && !q.mayBeMissing(request) && !q.addsRendition(request):
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"file %d of run %d is late, expected at least file %d; each start of ffmpeg needs a higher run name in its URL", request.Index, run.Name, nextIndex)
-	case run.AwaitsPredecessor && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.End && request.Index == nextIndex)):
+	case run.AwaitsPredecessor && !q.addsRendition(request) && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.End && request.Index == nextIndex)):
 		return api.NewProblem(http.StatusTooEarly, api.ProblemUnavailable, "an earlier file of run %d has not arrived", run.Name)
 	}
 	return nil
@@ -72,11 +88,13 @@ func (q *requestQueue) supersedesRun(request *Request) bool {
 // buildRunMark returns the mark of the epoch in which change starts or ends a broadcast.
 func (q *requestQueue) buildRunMark(change *Request) metadata.RunMark {
 	mark := q.stream.record.Run
-	mark.NextIndex = q.getNextRunIndex()
+	mark.NextIndex = q.getNextRunIndex("")
 	switch {
 	case change.Run.Name == 0:
 	case change.End:
 		mark.NextIndex = max(mark.NextIndex, change.Index+1)
+	case change.Run.RunID == mark.RunID:
+		mark.BroadcastID, mark.NextIndex = change.BroadcastID, max(mark.NextIndex, change.Index)
 	default:
 		mark = metadata.RunMark{RunID: change.Run.RunID, BroadcastID: change.BroadcastID, NextIndex: change.Index}
 	}

@@ -15,16 +15,16 @@ const (
 	maxSequenceJump = 2 * maxReservedCount
 )
 
-// beginTimeline returns the timeline of next, the successor of the tail, whose first upload lasts duration. The peaks omit next.
-func (a *appender) beginTimeline(next segment.Info, duration time.Duration) segment.Timeline {
+// beginTimeline returns the timeline of next, the successor of previous, whose first upload lasts duration. The peaks omit next.
+func (a *appender) beginTimeline(previous, next segment.Info, duration time.Duration) segment.Timeline {
 	s := a.stream
-	peaks := s.tail.DurationPeaks
+	peaks := previous.DurationPeaks
 	if mayHaveNewerSegment(s.record, s.tail.GetPosition()) { // Viewers may have received skipped numbers.
 		peaks = peaks.AddSegment(next.Number-1, s.record.Playlist.MaxDuration)
 	}
 	next.Duration = duration
 	return segment.Timeline{
-		ProgramTimeNanos: computeProgramTime(s.node.now, s.tail.Info, next).UnixNano(),
+		ProgramTimeNanos: computeProgramTime(s.node.now, previous, next).UnixNano(),
 		SequenceOffset:   s.record.Playlist.SequenceOffset,
 		WindowStart:      a.getWindowStart(),
 		DurationPeaks:    peaks,
@@ -32,8 +32,12 @@ func (a *appender) beginTimeline(next segment.Info, duration time.Duration) segm
 }
 
 func (a *appender) getWindowStart() uint64 {
-	w := &a.stream.window
-	return max(a.stream.tail.WindowStart, w.findFirstNumber(max(w.unlistedThrough, w.expiredThrough)))
+	w, tail := &a.stream.window, &a.stream.tail
+	windowStart := max(tail.WindowStart, w.findFirstNumber(max(w.unlistedThrough, w.expiredThrough)))
+	for index := range tail.Renditions.GetCount() {
+		windowStart = max(windowStart, tail.Multiplex.Tails[index].WindowStart)
+	}
+	return windowStart
 }
 
 // countDiscontinuities returns the DiscontinuityCount of next. Viewers may have received segments with the omitted

@@ -114,7 +114,7 @@ func (rc *recoverer) handleWitnessReport(from cluster.NodeID, epoch uint64, repo
 }
 
 func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
-	return request.Part == nil && record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
+	return request.Part == nil && request.Rendition == "" && record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
 }
 
 // resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
@@ -142,7 +142,9 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 				continue
 			}
 			if r.tail != nil {
-				ranges, current = append(ranges, current.EndAt(r.tail.SegmentRecord)), current.StartAfter(r.tail.SegmentRecord)
+				resolved := current.EndAt(r.tail.SegmentRecord)
+				resolved.IsResolvedLate = resolved.HasRenditions && resolved.Last < record.Tail.GetPosition()
+				ranges, current = append(ranges, resolved), current.StartAfter(r.tail.SegmentRecord)
 			}
 			current.Witnesses = slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness metadata.Holder) bool { return witness.ID == r.witness })
 			if len(current.Witnesses) == 0 {

@@ -91,10 +91,11 @@ type window struct {
 
 	entries    map[entryKey]*entry
 	byPosition map[uint64]*entry // Served entries.
-	// byNumber and byUpload have the newest served entry of each segment.
+	// byNumber and byUpload have the newest served entry of each segment. An entry with renditions counts for its highest number.
 	byNumber       map[uint64]*entry
 	byUpload       map[uploadKey]*entry
-	byteCount      int64 // Of all entries.
+	sections       sectionIndex // Of the served entries.
+	byteCount      int64        // Of all entries.
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
@@ -187,6 +188,7 @@ func (w *window) markSaved(now time.Time, key entryKey) {
 func (w *window) indexEntry(e *entry) {
 	if e.durable && e.saved {
 		w.byPosition[e.GetPosition()] = e
+		w.sections.addEntry(e)
 		if e.isNewerThan(w.byNumber[e.Number]) {
 			w.byNumber[e.Number], w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e, e
 		}
@@ -196,6 +198,7 @@ func (w *window) indexEntry(e *entry) {
 func (w *window) removeEntry(e *entry) {
 	delete(w.entries, e.getKey())
 	w.byteCount -= int64(e.GetBodySize())
+	w.sections.removeEntry(e)
 	if w.byPosition[e.GetPosition()] == e {
 		delete(w.byPosition, e.GetPosition())
 	}
@@ -276,12 +279,20 @@ func (w *window) expireDueEntries() {
 // keepWholeSegment lowers due below a segment that has, or can get, a later entry. So a segment expires with its last entry.
 func (w *window) keepWholeSegment(due uint64) uint64 {
 	if s := w.stream; s.role != roleNone && s.hasOpenSegment() {
-		due = min(due, s.tail.GetStartPosition()-1)
+		due = min(due, findOpenStartPosition(s.tail)-1)
 	}
-	if e := w.byPosition[due]; e != nil && w.byNumber[e.Number] != e {
-		return e.GetStartPosition() - 1
+	if e := w.byPosition[due]; e != nil && (w.byNumber[e.Number] != e || (e.Multiplex != nil && len(e.Multiplex.Pending) > 0)) {
+		return findOpenStartPosition(e.SegmentRecord) - 1
 	}
 	return due
+}
+
+// findOpenStartPosition returns the first position of the lowest number that an entry after record can continue.
+func findOpenStartPosition(record metadata.SegmentRecord) uint64 {
+	if record.Multiplex != nil && len(record.Multiplex.Pending) > 0 {
+		return record.Multiplex.Pending[0].StartPosition
+	}
+	return record.GetStartPosition()
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall

@@ -1,0 +1,101 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+)
+
+// Multiplex is the state of all renditions after one entry of a broadcast with renditions. It is read-only.
+//
+// Such an entry has at most one section of each rendition: a whole segment, consecutive parts of one, its early close, or a gap.
+// Renditions advance independently, so the sections may have different numbers. The entry's own Info describes the highest
+// number that any rendition has begun. It has no content, and is never open.
+type Multiplex struct {
+	// Tails has the newest section of each rendition, which may be in an earlier entry. Until a rendition has one, its element is
+	// the section of an earlier broadcast that it continues, or zero. The RenditionRef of each is zero.
+	Tails []SegmentRecord
+	// Pending has the numbers that some rendition has not closed, consecutive and ascending.
+	Pending []PendingNumber `json:",omitempty"`
+}
+
+// PendingNumber has the facts that the segments of one number share. The rendition that begins the number first decides them.
+type PendingNumber struct {
+	Number, Index uint64
+	// StartPosition is that of the number's first entry.
+	StartPosition uint64
+	// ClosePosition is that of the first entry in which a rendition has closed the number, or 0.
+	ClosePosition      uint64 `json:",omitempty"`
+	Discontinuity      bool   `json:",omitempty"`
+	DiscontinuityCount uint64 `json:",omitempty"`
+	ProgramTimeNanos   int64
+	ContentType        string `json:",omitempty"`
+	// Duration is that of the first segment that its publisher has completed if IsComplete, and otherwise the longest so far.
+	Duration   time.Duration
+	IsComplete bool `json:",omitempty"`
+}
+
+// FindNextPending returns the lowest element of m.Pending that the rendition with index has not closed, or nil.
+func (m Multiplex) FindNextPending(index int) *PendingNumber {
+	for offset := range m.Pending {
+		if pending := &m.Pending[offset]; pending.Number >= m.Tails[index].GetNextNumber() {
+			return pending
+		}
+	}
+	return nil
+}
+
+// HasOpenSegment reports whether the rendition with index has saved parts of a pending number, and not closed it.
+func (m Multiplex) HasOpenSegment(index int) bool {
+	next := m.FindNextPending(index)
+	return next != nil && next.Number == m.Tails[index].Number
+}
+
+// IsPending reports whether the rendition with index has yet to close number, which another or it has begun.
+func (m Multiplex) IsPending(index int, number uint64) bool {
+	next := m.FindNextPending(index)
+	return next != nil && next.Number <= number && number <= m.Pending[len(m.Pending)-1].Number
+}
+
+// GetRenditionTail returns the newest section up to r of the rendition with index. Without renditions, that is r.
+func (r SegmentRecord) GetRenditionTail(index int) SegmentRecord {
+	if r.Multiplex == nil {
+		return r
+	}
+	tail := r.Multiplex.Tails[index]
+	tail.Renditions, tail.RenditionIndex = r.Renditions, index
+	return tail
+}
+
+// SelectRenditionTail is GetRenditionTail for the rendition that selector resolves to.
+func (r SegmentRecord) SelectRenditionTail(selector string) SegmentRecord {
+	index, _ := r.Renditions.FindIndex(selector)
+	return r.GetRenditionTail(index)
+}
+
+// ListSections returns the sections of the entry. Without renditions, the entry is its only section.
+func (r SegmentRecord) ListSections() []SegmentRecord {
+	if r.Multiplex == nil {
+		return []SegmentRecord{r}
+	}
+	var sections []SegmentRecord
+	for index := range r.Multiplex.Tails {
+		if r.Multiplex.Tails[index].GetPosition() == r.GetPosition() {
+			sections = append(sections, r.GetRenditionTail(index))
+		}
+	}
+	return sections
+}
+
+// FindSection returns the section of the entry whose rendition has exactly name, which is "" without renditions.
+func (r SegmentRecord) FindSection(name string) (section SegmentRecord, found bool) {
+	section = r.SelectRenditionTail(name)
+	return section, section.GetRenditionName() == name && section.GetPosition() == r.GetPosition()
+}
+
+// CloneMultiplex returns a copy of m that the caller may modify.
+func (m Multiplex) CloneMultiplex() *Multiplex {
+	return &Multiplex{Tails: slices.Clone(m.Tails), Pending: slices.Clone(m.Pending)}
+}
+
+// SumBitrates returns the declared bitrate of all that the newest broadcast uploads.
+func (r *StreamRecord) SumBitrates() int64 { return max(r.BitrateBps, r.Renditions.SumBitrates()) }
