@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -10,7 +11,7 @@ const (
 	// bitrateWindow is the media time over which the bitrate is averaged. It is the buffer of a player.
 	bitrateWindow = 6 * time.Second
 	// bitrateMargin covers the container's overhead over the metadata.
-	bitrateMargin = 1.1
+	bitrateMargin = media.BitrateMargin
 	// bitrateStep is the least factor of a rise, each of which is a write to etcd.
 	bitrateStep = 1.2
 	// interimStep is the least factor of a rise inside a segment.

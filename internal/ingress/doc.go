@@ -1,7 +1,7 @@
 // Package ingress publishes the frames of encoders' connections to the cluster. Its subpackages implement the protocols.
 //
 // An ingress is an ordinary publisher: it has no disk, no cluster secret and no knowledge of stream keys. Each connection
-// is one broadcast, and has three goroutines. The reader parses and cuts, the uploader saves, and the third sends heartbeats.
+// is one broadcast, whose reader parses and cuts. One goroutine for each rendition saves, and another sends heartbeats.
 // The invariants are:
 //
 //   - No media is read before the cluster has accepted the key.

@@ -10,7 +10,6 @@ import (
 
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/segmenter"
-	"bitlark.example/bitlark/internal/publish/broadcast"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -27,8 +26,8 @@ const (
 // receiver is the Sink of a session. Only the goroutine that reads the connection uses it.
 type receiver struct {
 	*session
-	uploads   *uploader
-	segmenter *segmenter.Segmenter
+	uploads   *uploadGroup
+	segmenter *segmenter.Group
 	// segmenterError is the error after which the segmenter is not usable.
 	segmenterError           error
 	frameTimer               *time.Timer
@@ -38,16 +37,15 @@ type receiver struct {
 	hasFrameSinceLoss        bool
 }
 
-func newReceiver(ctx context.Context, s *session, uploads *uploader) *receiver {
-	pacer := broadcast.NewPacer()
-	return &receiver{session: s, uploads: uploads, startedAt: time.Now(), segmenter: segmenter.New(segmenter.Options{
+func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receiver {
+	r := &receiver{session: s, uploads: uploads, startedAt: time.Now()}
+	r.segmenter = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: timeouts.PartDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
 		StartDelay: s.openDuration,
-		EmitPart: func(part segmenter.Part) error {
-			pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.
-			return uploads.addPart(part)
-		},
-	})}
+		EmitPart:   func(part segmenter.Part) error { return uploads.addPart(ctx, part) },
+	})
+	uploads.listTracks = r.segmenter.ListRenditions
+	return r
 }
 
 // receiveMedia returns nil after a clean stop.
@@ -90,4 +88,12 @@ func (r *receiver) MarkLoss() error {
 	return r.segmenterError
 }
 
-func (r *receiver) DeclareBitrate(bitrateBps int64) { r.uploads.bitrate.declareBitrate(bitrateBps) }
+func (r *receiver) DeclareTrack(track elementary.Track) (bool, error) {
+	isUsed, err := r.segmenter.DeclareTrack(track)
+	if !isUsed && err == nil && r.rejectionLog.Allow() {
+		r.logger.Warn("a track is ignored, because it starts after the first frame", "is_video", track.IsVideo, "track_id", track.ID)
+	}
+	return isUsed, err
+}
+
+func (r *receiver) DeclareBitrate(bitrateBps int64) { r.uploads.declareBitrate(bitrateBps) }

@@ -100,8 +100,6 @@ func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher
 }
 
 func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher) error {
-	uploads := newUploader(publisher, s.metrics, s.options.MaxSegmentBytes)
-	input := newReceiver(ctx, s, uploads)
 	// The queued segments outlast the connection, but not a rejection by the cluster.
 	group, uploadContext := errgroup.WithContext(context.WithoutCancel(ctx))
 	startTask := func(run func() error) {
@@ -111,7 +109,12 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 			return err
 		})
 	}
-	startTask(func() error { return uploads.uploadQueue(uploadContext, s.reportDroppedParts) })
+	uploads := &uploadGroup{publisher: publisher, startUploader: func(target partPublisher) *uploader {
+		started := newUploader(target, s.metrics, s.options.MaxSegmentBytes)
+		startTask(func() error { return started.uploadQueue(uploadContext, s.reportDroppedParts) })
+		return started
+	}}
+	input := newReceiver(ctx, s, uploads)
 	startTask(func() error {
 		if err := publisher.SendHeartbeats(ctx, input.takeActivity); ctx.Err() == nil {
 			return classifyClusterError(err)
@@ -120,8 +123,8 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 	})
 	readError := input.receiveMedia(ctx)
 	s.cancel(readError)
-	uploads.closeQueue()
-	if err := cmp.Or(group.Wait(), readError); err != nil {
+	closeError := uploads.closeQueues(ctx)
+	if err := cmp.Or(group.Wait(), readError, closeError); err != nil {
 		return err
 	}
 	return classifyClusterError(publisher.Close(context.WithoutCancel(ctx)))

@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media/segmenter"
+	"bitlark.example/bitlark/internal/publish/broadcast"
 )
 
 const (
@@ -19,40 +19,45 @@ const (
 	maxQueuedSegmentSizes = 4
 )
 
-// uploader saves parts in order.
+// partPublisher is a *client.Publisher or a *client.RenditionPublisher.
+type partPublisher interface {
+	PublishParts(ctx context.Context, parts <-chan client.Part, reportResult func(client.PartResult)) error
+}
+
+// uploader saves the parts of one rendition in order.
 type uploader struct {
 	metrics        *metrics
 	maxQueuedBytes int64
 	queue          chan client.Part
 	queuedBytes    atomic.Int64
 
-	// bitrate belongs to the reader's goroutine.
+	// bitrate and pacer belong to the reader's goroutine.
 	bitrate bitrateEstimator
+	pacer   *broadcast.Pacer
 
 	// publisher belongs to the goroutine of uploadQueue.
-	publisher *client.Publisher
+	publisher partPublisher
 }
 
-func newUploader(publisher *client.Publisher, metrics *metrics, maxSegmentBytes int) *uploader {
+func newUploader(publisher partPublisher, metrics *metrics, maxSegmentBytes int) *uploader {
 	return &uploader{
 		publisher: publisher, metrics: metrics, maxQueuedBytes: maxQueuedSegmentSizes * int64(maxSegmentBytes),
-		queue: make(chan client.Part, queueCapacity),
+		queue: make(chan client.Part, queueCapacity), pacer: broadcast.NewPacer(),
 	}
 }
 
-// addPart does not block. A full queue is an error.
-func (u *uploader) addPart(part segmenter.Part) error {
+// addPart retains part.Body. It blocks only for an encoder that is faster than real time. A full queue is an error.
+func (u *uploader) addPart(ctx context.Context, part segmenter.Part) error {
+	u.pacer.WaitUntilDue(ctx, part.Duration) // Once ctx has ended, the last parts pass at once.
 	if len(u.queue) == queueCapacity || u.queuedBytes.Add(int64(len(part.Body))) > u.maxQueuedBytes {
 		return fmt.Errorf("%w: %d parts with %d bytes are unsaved", errRateLimit, len(u.queue), u.queuedBytes.Load())
 	}
 	u.queue <- client.Part{IsIndependent: part.IsIndependent, IsLast: part.IsLast, Segment: client.Segment{
-		Body: bytes.Clone(part.Body), Duration: part.Duration, ContentType: part.ContentType, Discontinuity: part.Discontinuity,
+		Body: part.Body, Index: part.Index, Duration: part.Duration, ContentType: part.ContentType, Discontinuity: part.Discontinuity,
 		BitrateBps: u.bitrate.addPart(len(part.Body), part.Duration, part.IsLast), CompletedAt: time.Now(),
 	}}
 	return nil
 }
-
-func (u *uploader) closeQueue() { close(u.queue) }
 
 // uploadQueue returns nil once the closed queue is saved, or an error once a part is rejected or has been unsaved for
 // client.DefaultMaxBacklog. reportLoss gets the cause of each segment that the cluster has cut short.

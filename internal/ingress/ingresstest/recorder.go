@@ -12,10 +12,12 @@ import (
 
 // Recorder is an ingress.Sink that cuts its frames as an ingress does.
 type Recorder struct {
-	*segmenter.Segmenter
+	*segmenter.Group
 	// VideoFrames are the concatenated units of each video frame.
-	VideoFrames        []string
+	VideoFrames []string
+	// Segments are those of the first rendition, and OtherFrameCount is the number of video frames in the others.
 	Segments           []media.Segment
+	OtherFrameCount    int
 	DiscontinuityCount int
 	BitrateBps         int64
 }
@@ -24,9 +26,13 @@ type Recorder struct {
 func NewRecorder() *Recorder {
 	r := new(Recorder)
 	var current media.Segment
-	r.Segmenter = segmenter.New(segmenter.Options{
+	r.Group = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 1 << 20,
 		EmitPart: func(part segmenter.Part) error {
+			if part.Rendition > 0 {
+				r.OtherFrameCount += media.CountVideoFrames(part.Body).Frames
+				return nil
+			}
 			if current.Body, current.Duration = append(current.Body, part.Body...), current.Duration+part.Duration; part.Discontinuity {
 				current.Discontinuity, r.DiscontinuityCount = true, r.DiscontinuityCount+1
 			}
@@ -44,7 +50,7 @@ func (r *Recorder) WriteFrame(frame elementary.Frame) error {
 	if frame.Format.Codec.IsVideo() {
 		r.VideoFrames = append(r.VideoFrames, string(bytes.Join(frame.Units, nil)))
 	}
-	return r.Segmenter.WriteFrame(frame)
+	return r.Group.WriteFrame(frame)
 }
 
 // DeclareBitrate implements ingress.Sink.

@@ -14,6 +14,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 
 	"bitlark.example/bitlark/internal/ingress"
+	"bitlark.example/bitlark/internal/media/elementary"
 )
 
 const (
@@ -85,7 +86,7 @@ func (c *connection) Reject(cause error) {
 func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 	c.meter.allowMedia()
 	c.chunks.input, c.chunks.maxBufferBytes = bufio.NewReaderSize(c.chunks.input, readBufferSize), maxMessageBytes
-	tags := tagParser{sink: sink}
+	tags := tagParser{sink: sink, tracks: make(map[elementary.Track]*track)}
 	err := c.writeMessages(&message.UserControlStreamBegin{StreamID: messageStreamID}, buildStatus("status", "NetStream.Publish.Start", "publishing"))
 	for err == nil {
 		var next rawMessage
@@ -96,7 +97,9 @@ func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 			c.awaitClose()
 			return nil
 		}
-		err = tags.parseMessage(next)
+		if err = tags.parseMessage(next); err != nil {
+			c.Reject(err)
+		}
 	}
 	return err
 }

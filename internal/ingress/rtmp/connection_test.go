@@ -18,6 +18,7 @@ import (
 
 const (
 	firstSPS, secondSPS, pps, sei = "\x67\x42\xC0\x1E\xDA\x7A", "\x67\x42\xC0\x1F\xDA\x7A", "\x68\xCE", "\x06\x05\x01\xAA\x80"
+	videoConfiguration            = "\x01\x42\xC0\x1E\xFF\xE1\x00\x06" + firstSPS + "\x01\x00\x02" + pps
 	frameCount                    = 150
 )
 
@@ -41,7 +42,7 @@ type generator struct {
 	firstAudioIndex                                              int
 	wrapVideo                                                    func(frameType byte, units string) string
 	writePrelude                                                 func(*generator)
-	expectedDiscontinuities                                      int
+	expectedDiscontinuities, expectedOtherFrames                 int
 	expectedBitrateBps                                           int64
 
 	output []byte
@@ -117,7 +118,7 @@ func (g *generator) generateInput() []byte {
 	if g.writePrelude != nil {
 		g.writePrelude(g)
 	}
-	configuration := "\x01\x42\xC0\x1E\xFF\xE1" + prefixLength(2, firstSPS) + "\x01" + prefixLength(2, pps)
+	configuration := videoConfiguration
 	if g.hasEmptyConfiguration {
 		configuration = ""
 	}
@@ -172,7 +173,12 @@ func listQuirks() map[string]generator {
 			return string([]byte{first | 7, 2, 0, 0, 9, 3}) + "avc1" + units
 		}},
 		"ManyTracks": {wrapVideo: func(first byte, units string) string {
-			return string([]byte{first | 6, 0x13}) + "avc1\x01" + prefixLength(3, "other") + "\x00" + prefixLength(3, units)
+			return string([]byte{first | 6, 0x13}) + "avc1\x00" + prefixLength(3, units) + "\x01" + prefixLength(3, units)
+		}, expectedOtherFrames: frameCount, writePrelude: func(g *generator) {
+			g.writeMessage(9, 0, "\x96\x00avc1\x01"+videoConfiguration)
+		}},
+		"a track after the first frame": {wrapVideo: func(first byte, units string) string {
+			return string([]byte{first | 6, 0x13}) + "avc1\x00" + prefixLength(3, units) + "\x01" + prefixLength(3, "other")
 		}},
 		"metadata with a date": {expectedBitrateBps: 2500e3, writePrelude: func(g *generator) {
 			g.writeMessage(18, 0, encodeAMF("onMetaData")+"\x03\x00\x01d\x0B1234567800"+prefixLength(2, "videodatarate")+encodeAMF(2500.0)+"\x00\x00\x09")
@@ -193,6 +199,9 @@ func TestEncoderQuirksLoseNoVideo(t *testing.T) {
 			}
 			if savedCount != frameCount || duration != 6*time.Second || recorder.DiscontinuityCount != g.expectedDiscontinuities || recorder.BitrateBps != g.expectedBitrateBps {
 				t.Fatalf("%d frames in %v, %d discontinuities, %d bit/s", savedCount, duration, recorder.DiscontinuityCount, recorder.BitrateBps)
+			}
+			if recorder.OtherFrameCount != g.expectedOtherFrames {
+				t.Errorf("other renditions have %d frames, expected %d", recorder.OtherFrameCount, g.expectedOtherFrames)
 			}
 			if !bytes.Contains(recorder.Segments[len(recorder.Segments)-1].Body, []byte("\xFC\x21\x10")) || strings.HasPrefix(recorder.VideoFrames[1], sei) != g.splitsSEI {
 				t.Error("the last segment lacks audio, or the second frame has the wrong SEI")

@@ -23,25 +23,32 @@ const (
 
 // tagParser converts the messages of a publishing encoder to frames. A track exists from its first message on.
 type tagParser struct {
-	sink         ingress.Sink
-	video, audio track
+	sink   ingress.Sink
+	tracks map[elementary.Track]*track
 	// position is the latest timestamp in milliseconds, without wraps.
 	position int64
 }
 
-// track is the first track of one kind that the encoder has sent. Other track IDs are ignored.
+// track is the elementary.Sink of its parser.
 type track struct {
+	ingress.Sink
 	id     uint8
+	isUsed bool
 	codec  fourCC
 	parser elementary.Parser
+}
+
+func (t *track) WriteFrame(frame elementary.Frame) error {
+	frame.TrackID = t.id
+	return t.Sink.WriteFrame(frame)
 }
 
 func (p *tagParser) parseMessage(raw rawMessage) error {
 	switch raw.messageType {
 	case message.TypeVideo:
-		return p.parseMedia(&p.video, raw, parseVideoHeader)
+		return p.parseMedia(true, raw, parseVideoHeader)
 	case message.TypeAudio:
-		return p.parseMedia(&p.audio, raw, parseAudioHeader)
+		return p.parseMedia(false, raw, parseAudioHeader)
 	case message.TypeAbortMessage:
 		return p.sink.MarkLoss()
 	case typeAggregate:
@@ -89,7 +96,7 @@ func (p *tagParser) parseAggregate(raw rawMessage) error {
 	return nil
 }
 
-func (p *tagParser) parseMedia(target *track, raw rawMessage, parseHeader func(*cryptobyte.String) (tagHeader, bool)) error {
+func (p *tagParser) parseMedia(isVideo bool, raw rawMessage, parseHeader func(*cryptobyte.String) (tagHeader, bool)) error {
 	input := cryptobyte.String(raw.body)
 	if input.Empty() {
 		return nil
@@ -97,25 +104,45 @@ func (p *tagParser) parseMedia(target *track, raw rawMessage, parseHeader func(*
 	header, isValid := parseHeader(&input)
 	for isValid && header.content != contentOther && !input.Empty() {
 		var body trackBody
-		if body, isValid = header.readTrackBody(&input); !isValid || (target.parser != nil && body.trackID != target.id) {
-			continue
+		if body, isValid = header.readTrackBody(&input); !isValid {
+			break
 		}
-		if target.parser == nil || target.codec != body.codec {
-			if *target = (track{id: body.trackID, codec: body.codec, parser: newParser(body.codec)}); target.parser == nil {
-				return fmt.Errorf("RTMP track has the codec %q: %w", body.codec[:], elementary.ErrUnsupportedCodec)
-			}
+		target, err := p.openTrack(elementary.Track{IsVideo: isVideo, ID: body.trackID}, body.codec)
+		switch {
+		case err != nil, !target.isUsed:
+		case header.content == contentConfiguration:
+			err = target.parser.SetConfiguration(body.data)
+		default:
+			p.position += int64(int32(raw.timestamp-uint32(p.position)) << 1 >> 1) // ffmpeg wraps at 31 bits, and others at 32.
+			dts := time.Duration(p.position) * time.Millisecond
+			err = target.parser.ParsePayload(elementary.Payload{Data: body.data, DTS: dts, PTS: dts + body.compositionTime, HasKeyframeFlag: header.isKeyframe}, target)
 		}
-		if header.content == contentConfiguration {
-			return target.parser.SetConfiguration(body.data)
+		if err != nil {
+			return err
 		}
-		p.position += int64(int32(raw.timestamp-uint32(p.position)) << 1 >> 1) // ffmpeg wraps at 31 bits, and others at 32.
-		dts := time.Duration(p.position) * time.Millisecond
-		return target.parser.ParsePayload(elementary.Payload{Data: body.data, DTS: dts, PTS: dts + body.compositionTime, HasKeyframeFlag: header.isKeyframe}, p.sink)
 	}
 	if !isValid {
 		return p.sink.MarkLoss()
 	}
 	return nil
+}
+
+// openTrack returns the track with name, whose parser is one for codec if the track is used.
+func (p *tagParser) openTrack(name elementary.Track, codec fourCC) (_ *track, err error) {
+	target := p.tracks[name]
+	if target == nil {
+		target = &track{Sink: p.sink, id: name.ID}
+		if target.isUsed, err = p.sink.DeclareTrack(name); err != nil {
+			return nil, err
+		}
+		p.tracks[name] = target
+	}
+	if target.isUsed && (target.parser == nil || target.codec != codec) {
+		if target.codec, target.parser = codec, newParser(codec); target.parser == nil {
+			return nil, fmt.Errorf("RTMP track has the codec %q: %w", codec[:], elementary.ErrUnsupportedCodec)
+		}
+	}
+	return target, nil
 }
 
 // newParser returns nil for an unsupported codec.

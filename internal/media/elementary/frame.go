@@ -33,9 +33,22 @@ type Frame struct {
 	SampleCount int64
 	// Units are the NAL units of H.264 and HEVC, with the parameter sets on each keyframe. Other codecs have one unit.
 	Units [][]byte
+	// TrackID distinguishes the tracks of one kind. A Parser leaves it 0.
+	TrackID uint8
+	// SegmentIndex is set by a segmenter that cuts several renditions alike.
+	SegmentIndex uint64
 }
 
-// Sink receives the frames of at most one video and one audio track, each in decode order.
+// Track identifies the frames of one Parser.
+type Track struct {
+	IsVideo bool
+	ID      uint8
+}
+
+// GetTrack returns the track of f.
+func (f Frame) GetTrack() Track { return Track{f.Format.Codec.IsVideo(), f.TrackID} }
+
+// Sink receives the frames of each track in decode order.
 type Sink interface {
 	// WriteFrame must not retain frame.Units.
 	WriteFrame(frame Frame) error

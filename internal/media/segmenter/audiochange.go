@@ -43,7 +43,7 @@ func (s *Segmenter) splitPeriod(videoFrame elementary.Frame) (err error) {
 	if s.previousEnd, err = s.period.finishPeriod(); err != nil {
 		return err
 	}
-	if s.period, err = newPeriod(s.options, [kindCount]*elementary.Format{videoFrame.Format, audioFrames[0].Format}, s.offset, true); err != nil {
+	if s.period, err = s.newPeriod([kindCount]*elementary.Format{videoFrame.Format, audioFrames[0].Format}); err != nil {
 		return err
 	}
 	return s.writeFrames(append([]elementary.Frame{videoFrame}, audioFrames...))

@@ -19,10 +19,13 @@ type container interface {
 	takePart(end time.Duration, endsSegment bool) ([]byte, error)
 }
 
+func needsMP4(format *elementary.Format) bool {
+	return format != nil && getStreamType(format.Codec) == 0
+}
+
 // newContainer prefers MPEG-TS, because GStreamer neither joins fragmented MP4 nor follows its
 // discontinuities (journal/ingress-container.md).
 func newContainer(formats [kindCount]*elementary.Format, prefersMP4 bool) (container, error) {
-	needsMP4 := func(format *elementary.Format) bool { return format != nil && getStreamType(format.Codec) == 0 }
 	if prefersMP4 || slices.ContainsFunc(formats[:], needsMP4) {
 		return newMP4Container(formats)
 	}

@@ -92,10 +92,12 @@ type period struct {
 	partStart, segmentStart time.Duration
 	segmentBytes            int
 	targetDuration          time.Duration // Of the current segment.
+	nextIndex               *uint64       // That of the Segmenter.
 }
 
-func newPeriod(options Options, formats [kindCount]*elementary.Format, offset time.Duration, discontinuity bool) (_ *period, err error) {
-	p := &period{options: options, formats: formats, offset: offset, part: Part{IsIndependent: true, Discontinuity: discontinuity}}
+func (s *Segmenter) newPeriod(formats [kindCount]*elementary.Format) (_ *period, err error) {
+	options, discontinuity := s.options, s.previousEnd != 0
+	p := &period{options: options, formats: formats, offset: s.offset, nextIndex: &s.nextIndex, part: Part{IsIndependent: true, Discontinuity: discontinuity}}
 	p.targetDuration = options.subtractStartDelay(options.SegmentDuration, !discontinuity)
 	if formats[kindVideo] == nil {
 		p.main = kindAudio
@@ -151,23 +153,27 @@ func (p *period) addFrame(frame elementary.Frame) error {
 	dts := p.clocks[kind].advanceClock(frame, frame.DTS+p.offset)
 	frame.DTS, frame.PTS = dts, max(dts+frame.PTS-frame.DTS, 0)
 	if kind == p.main && isFirst {
-		p.partStart, p.segmentStart = dts, dts
+		p.partStart, p.segmentStart, *p.nextIndex = dts, dts, max(*p.nextIndex, frame.SegmentIndex)+1
 	} else if kind == p.main {
 		elapsed := dts - p.segmentStart
-		// The tolerance keeps a keyframe interval just below the target from doubling the duration.
+		isDue := frame.SegmentIndex >= *p.nextIndex || (!p.options.isAligned && frame.IsKeyframe && elapsed >= getDueDuration(p.targetDuration))
 		// The rest of MaxSegmentBytes is for the audio before the next video frame.
-		isLast := (frame.IsKeyframe && elapsed >= p.targetDuration*9/10) || elapsed >= maxSegmentDuration ||
-			p.segmentBytes+size > p.options.MaxSegmentBytes/16*15
+		isLast := isDue || elapsed >= maxSegmentDuration || p.segmentBytes+size > p.options.MaxSegmentBytes/16*15
 		if isLast || dts+p.clocks[kind].duration-p.partStart > p.options.PartDuration+time.Millisecond {
 			if err := p.emitPart(dts, isLast); err != nil {
 				return err
 			}
-			p.part.IsIndependent = frame.IsKeyframe
+			if p.part.IsIndependent = frame.IsKeyframe; isLast {
+				*p.nextIndex = max(*p.nextIndex, frame.SegmentIndex) + 1
+			}
 		}
 	}
 	p.segmentBytes += size
 	return p.container.writeFrame(frame)
 }
+
+// getDueDuration has a tolerance that keeps a keyframe interval just below target from doubling the duration.
+func getDueDuration(target time.Duration) time.Duration { return target * 9 / 10 }
 
 // finishPeriod emits the last part, and returns the output time of its end.
 func (p *period) finishPeriod() (time.Duration, error) {
@@ -180,6 +186,7 @@ func (p *period) finishPeriod() (time.Duration, error) {
 
 func (p *period) emitPart(end time.Duration, isLast bool) (err error) {
 	part := p.part
+	part.Index = *p.nextIndex - 1
 	part.Duration, part.ContentType, part.IsLast = max(end-p.partStart, media.MinSegmentDuration), p.container.getContentType(), isLast
 	if part.Body, err = p.container.takePart(end, isLast); err != nil {
 		return err

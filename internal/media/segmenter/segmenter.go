@@ -18,6 +18,10 @@ type Part struct {
 	IsLast bool
 	// Discontinuity is true for the first part of each period but the first.
 	Discontinuity bool
+	// Index counts the segments. It is the same in all renditions of a Group for the same media time, and can then skip values.
+	Index uint64
+	// Rendition is the index in Group.ListRenditions.
+	Rendition int
 }
 
 // Options configures a Segmenter.
@@ -33,6 +37,9 @@ type Options struct {
 	// PrefersMP4 selects fragmented MP4 also for the codecs that players accept in MPEG-TS.
 	PrefersMP4 bool
 	EmitPart   func(Part) error
+
+	// isAligned is true in a Group, whose frames have output times and an elementary.Frame.SegmentIndex that decides the cuts.
+	isAligned bool
 }
 
 // subtractStartDelay shortens duration in the first period, but not below minFirstSegmentDuration.
@@ -43,7 +50,7 @@ func (o Options) subtractStartDelay(duration time.Duration, isFirstPeriod bool) 
 	return max(duration-o.StartDelay, min(duration, minFirstSegmentDuration))
 }
 
-// Segmenter is an elementary.Sink. It is not safe for concurrent use, and not usable after an error.
+// Segmenter is an elementary.Sink for at most one video and one audio track. It is not safe for concurrent use, and not usable after an error.
 type Segmenter struct {
 	options Options
 	period  *period // nil while probe collects the first frames of the next one.
@@ -52,6 +59,8 @@ type Segmenter struct {
 	previousEnd time.Duration
 	// offset converts the encoder's times to output times.
 	offset time.Duration
+	// nextIndex is the lowest Part.Index that no segment has.
+	nextIndex uint64
 }
 
 // New returns a Segmenter that waits for its first keyframe.
@@ -97,11 +106,11 @@ func (s *Segmenter) Flush() error {
 
 func (s *Segmenter) startPeriod() (err error) {
 	frames, first := s.probe.frames, s.probe.getMainFrame()
-	// The output keeps a gap of the input, so that it stays aligned with other renditions, but never runs backward.
-	if gap := first.DTS + s.offset - s.previousEnd; s.previousEnd == 0 || gap < -maxJitter || gap > maxSegmentDuration {
+	// The output keeps a gap of the input, but never runs backward.
+	if gap := first.DTS + s.offset - s.previousEnd; !s.options.isAligned && (s.previousEnd == 0 || gap < -maxJitter || gap > maxSegmentDuration) {
 		s.offset = max(s.previousEnd, maxAudioLead) - first.DTS
 	}
-	if s.period, err = newPeriod(s.options, s.probe.formats, s.offset, s.previousEnd != 0); err != nil {
+	if s.period, err = s.newPeriod(s.probe.formats); err != nil {
 		return err
 	}
 	s.probe = probe{expectsVideo: s.period.main == kindVideo}
