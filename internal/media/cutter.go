@@ -115,6 +115,9 @@ func (c *cutter) updateTracks() error {
 func (c *cutter) addTrackPacket(source *track, next packet) error {
 	next.setCounter(next.getCounter() + source.counterOffset)
 	if next.isUnitStart() {
+		if c.losses.checkLength(source) {
+			c.changeOffset = min(c.changeOffset, c.trackEndOffset)
+		}
 		source.unitOffset, source.isInClosedSegment = c.trackEndOffset, false
 	}
 	started, hasFrame := source.addPacket(next)
@@ -157,6 +160,7 @@ func (c *cutter) addFrame(source *track, started frame) error {
 	} else if source.kind == kindVideo && started.isKeyframe {
 		context.reorderTicks = 0
 	}
+	c.losses.isPossible = source.frameNumbers.skipsNumber(source) || c.losses.isPossible
 	context.maxGapTicks, context.followsLoss = c.computeMaxGap(), c.losses.takeLoss(intervalTicks > usualTicks*3/2)
 	if context.followsLoss {
 		c.reportWarning("input lacks transport packets, so the next segment has a discontinuity")
@@ -251,7 +255,7 @@ func (c *cutter) emitClosedSegment() error {
 	c.closed = nil
 	for _, source := range c.tracks {
 		if source.isInClosedSegment { // A track that has ended must not delay the later segments too.
-			source.isInClosedSegment, source.receivedBytes = false, 0
+			source.isInClosedSegment, source.receivedBytes, source.totalBytes = false, 0, 0
 		}
 	}
 	closed.Duration = clampDuration(closed.Duration - closed.parts.duration)

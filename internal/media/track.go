@@ -56,6 +56,9 @@ type track struct {
 	leadTicks int64
 	// counterOffset is the number of packets that have been inserted.
 	counterOffset byte
+	// lossCount is that of the lossDetector at the start of the latest PES packet.
+	lossCount    int
+	frameNumbers frameNumbers
 }
 
 func (t *track) isPreferredTo(other *track) bool {
