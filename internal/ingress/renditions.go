@@ -36,7 +36,7 @@ type uploadGroup struct {
 // declareBitrate applies only to a broadcast with one rendition.
 func (g *uploadGroup) declareBitrate(bitrateBps int64) {
 	if g.declaredBps = bitrateBps; len(g.uploaders) == 1 {
-		g.uploaders[0].bitrate.declareBitrate(bitrateBps)
+		g.uploaders[0].bitrate.DeclareBitrate(bitrateBps)
 	}
 }
 
@@ -101,7 +101,7 @@ func (g *uploadGroup) startRenditions(tracks []elementary.Track) error {
 			return err
 		}
 		started := g.startUploader(target)
-		started.bitrate.declareBitrate(int64(float64(described.BitrateBps) / bitrateMargin))
+		started.bitrate = media.NewBitrateEstimator(described.BitrateBps)
 		g.uploaders = append(g.uploaders, started)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/segmenter"
 	"bitlark.example/bitlark/internal/publish/broadcast"
 )
@@ -32,7 +33,7 @@ type uploader struct {
 	queuedBytes    atomic.Int64
 
 	// bitrate and pacer belong to the reader's goroutine.
-	bitrate bitrateEstimator
+	bitrate media.BitrateEstimator
 	pacer   *broadcast.Pacer
 
 	// publisher belongs to the goroutine of uploadQueue.
@@ -54,7 +55,7 @@ func (u *uploader) addPart(ctx context.Context, part segmenter.Part) error {
 	}
 	u.queue <- client.Part{IsIndependent: part.IsIndependent, IsLast: part.IsLast, Segment: client.Segment{
 		Body: part.Body, Index: part.Index, Duration: part.Duration, ContentType: part.ContentType, Discontinuity: part.Discontinuity,
-		BitrateBps: u.bitrate.addPart(len(part.Body), part.Duration, part.IsLast), CompletedAt: time.Now(),
+		BitrateBps: u.bitrate.AddPart(len(part.Body), part.Duration, part.IsLast), CompletedAt: time.Now(),
 	}}
 	return nil
 }
