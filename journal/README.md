@@ -73,6 +73,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
 - [load-generator](load-generator.md): The load generator
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
+- [loss-of-16-packets](loss-of-16-packets.md): A loss that the continuity counter hides
 - [low-latency-hls](low-latency-hls.md): Low-Latency HLS
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
