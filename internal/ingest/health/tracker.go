@@ -67,7 +67,9 @@ func (m *bitrateMeter) addSegment(size int, duration time.Duration) {
 	m.bits, m.seconds = m.bits*bitrateDecay+float64(8*size), m.seconds*bitrateDecay+duration.Seconds()
 }
 
-func (m *bitrateMeter) getBitrate() int64 { return int64(math.Round(m.bits / max(m.seconds, time.Nanosecond.Seconds()))) }
+func (m *bitrateMeter) getBitrate() int64 {
+	return int64(math.Round(m.bits / max(m.seconds, time.Nanosecond.Seconds())))
+}
 
 type failureBucket struct {
 	startedAt                   time.Time
