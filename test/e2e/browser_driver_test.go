@@ -27,7 +27,7 @@ const query = new URLSearchParams(location.search), video = document.querySelect
 if (query.has("native")) {
   video.src = query.get("source");
 } else {
-  const hls = new Hls();
+  const hls = window.hls = new Hls();
   hls.on(Hls.Events.ERROR, (_, error) => (window.errors ??= []).push(error.details + (error.fatal ? " (fatal)" : "")));
   hls.loadSource(query.get("source"));
   hls.attachMedia(video);
