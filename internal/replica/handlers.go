@@ -79,6 +79,9 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
 			h.answerFetch(from, stream, kind.FetchNumber, nil)
 		}
+	case *replicapb.Control_FetchParts:
+		held := partPosition{control.OpenNumber, int(control.OpenPartCount)}
+		h.updateReplica(stream, func(r *Replica) { r.sendNewParts(&subscriber{link: h.getLink(from), parts: held}) })
 	case *replicapb.Control_FetchFailedNumber:
 		h.updateReplica(stream, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
 	}

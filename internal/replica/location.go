@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -132,6 +133,23 @@ func (r *Replica) becomeOrigin(location cluster.StreamLocation, now time.Time) {
 		r.isOrigin, r.reportedLiveAt = true, time.Time{}
 		r.setSource(candidate{}, now)
 		r.publishSnapshot(false)
+		if location.Live && location.Epoch > 1 { // A takeover continues the open segment.
+			r.fetchMissedParts()
+		}
+	}
+}
+
+// fetchMissedParts asks the other origin for the parts that were saved before this server became one.
+// Without them, its viewers and subscribers would get no later part until the segment is whole.
+func (r *Replica) fetchMissedParts() {
+	partner, openNumber := r.location.Owner, r.open.GetNumber()
+	if partner == r.hub.options.Self {
+		partner = r.location.Backup
+	}
+	if partner != "" {
+		r.hub.getLink(partner).sendControl(&replicapb.Control{
+			Stream: r.key, Kind: &replicapb.Control_FetchParts{}, OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
+		}, true)
 	}
 }
 

@@ -63,7 +63,9 @@ func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) 
 	r, _ := h.lockOrigin(location, saved.Segment.RenditionRef)
 	defer r.mu.Unlock()
 	if !saved.IsLast {
-		r.addPart(saved)
+		if r.addPart(saved); saved.Index > len(r.open.getParts(saved.Segment.Number)) {
+			r.fetchMissedParts()
+		}
 	}
 }
 

@@ -116,6 +116,21 @@ func TestOriginThatLacksAPartForwardsTheRestWithTheSegment(t *testing.T) {
 	})
 }
 
+func TestNewHolderContinuesTheOpenSegment(t *testing.T) {
+	runClusterTest(t, func(_ *testing.T, c *testCluster) {
+		next := c.stopAndDivide(2)
+		next.publishParts(0, 1)
+		c.killServer("owner")
+		c.updateState(func() { c.location.Epoch, c.location.Owner, c.location.Backup = 2, "backup", "a" })
+		next.publishParts(2)
+		r := c.startReplica("b", "a")
+		time.Sleep(partTransitTime)
+		next.assertOpen(r, 3)
+		next.publishParts(3)
+		next.assertWhole(r)
+	})
+}
+
 func TestLaterSegmentReplacesAnAbandonedOne(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, c *testCluster) {
 		r, abandoned, next := c.startReplica("a", "owner"), c.stopAndDivide(2), c.stopAndDivide(1000)

@@ -129,10 +129,11 @@ type Control struct {
 	//	*Control_Prefetch
 	//	*Control_NewestQuery
 	//	*Control_NewestAnswer
+	//	*Control_FetchParts
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// With subscribe_after or probe: the receiver is asked as a gateway.
 	Relay *Relay `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
-	// With subscribe_after: the subscriber holds the first open_part_count parts of the segment open_number.
+	// With subscribe_after or fetch_parts: the sender holds the first open_part_count parts of the segment open_number.
 	OpenNumber    uint64 `protobuf:"varint,30,opt,name=open_number,json=openNumber,proto3" json:"open_number,omitempty"`
 	OpenPartCount uint32 `protobuf:"varint,31,opt,name=open_part_count,json=openPartCount,proto3" json:"open_part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -282,6 +283,15 @@ func (x *Control) GetNewestAnswer() *NewestAnswer {
 	return nil
 }
 
+func (x *Control) GetFetchParts() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_FetchParts); ok {
+			return x.FetchParts
+		}
+	}
+	return false
+}
+
 func (x *Control) GetRelay() *Relay {
 	if x != nil {
 		return x.Relay
@@ -358,6 +368,11 @@ type Control_NewestAnswer struct {
 	NewestAnswer *NewestAnswer `protobuf:"bytes,13,opt,name=newest_answer,json=newestAnswer,proto3,oneof"`
 }
 
+type Control_FetchParts struct {
+	// Origin to origin: send the parts of the open segment that the sender lacks. It may stay unanswered.
+	FetchParts bool `protobuf:"varint,14,opt,name=fetch_parts,json=fetchParts,proto3,oneof"`
+}
+
 func (*Control_SubscribeAfter) isControl_Kind() {}
 
 func (*Control_Unsubscribe) isControl_Kind() {}
@@ -379,6 +394,8 @@ func (*Control_Prefetch) isControl_Kind() {}
 func (*Control_NewestQuery) isControl_Kind() {}
 
 func (*Control_NewestAnswer) isControl_Kind() {}
+
+func (*Control_FetchParts) isControl_Kind() {}
 
 type NewestQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1205,7 +1222,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
 	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12'\n" +
-	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\x94\x05\n" +
+	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\xb7\x05\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -1220,7 +1237,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprefetch\x18\n" +
 	" \x01(\bH\x00R\bprefetch\x12A\n" +
 	"\fnewest_query\x18\f \x01(\v2\x1c.bitlark.replica.NewestQueryH\x00R\vnewestQuery\x12D\n" +
-	"\rnewest_answer\x18\r \x01(\v2\x1d.bitlark.replica.NewestAnswerH\x00R\fnewestAnswer\x12,\n" +
+	"\rnewest_answer\x18\r \x01(\v2\x1d.bitlark.replica.NewestAnswerH\x00R\fnewestAnswer\x12!\n" +
+	"\vfetch_parts\x18\x0e \x01(\bH\x00R\n" +
+	"fetchParts\x12,\n" +
 	"\x05relay\x18\v \x01(\v2\x16.bitlark.replica.RelayR\x05relay\x12\x1f\n" +
 	"\vopen_number\x18\x1e \x01(\x04R\n" +
 	"openNumber\x12&\n" +
@@ -1369,6 +1388,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 		(*Control_Prefetch)(nil),
 		(*Control_NewestQuery)(nil),
 		(*Control_NewestAnswer)(nil),
+		(*Control_FetchParts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
