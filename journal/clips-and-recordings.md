@@ -30,3 +30,6 @@ Compared by reasoning.
 - A poll has the whole window, about 25 KB every 2 s, or 2% of a stream of 6 Mbit/s. Both figures are calculated.
 - Segments are copied one by one, oldest first. A backlog loses nothing as long as that is faster than real time.
 - An unavailable segment blocks its successors until it is 285 s old, and then becomes a gap.
+
+**A wrong guess.** The recorder first took any recent answer "offline" as evidence that it had missed nothing. After a stop that outlasted the whole window,
+the next broadcast then had no marker. Only a process that has seen the window end, and has polled since, now omits it.

@@ -22,6 +22,8 @@ const (
 	maxUncommittedCount = 8
 	// maxAwaitedAge is the age at which an unavailable segment becomes a gap, because its successors would expire next.
 	maxAwaitedAge = segment.WindowDuration - 15*time.Second
+	// minIdleTime without a segment exceeds the 90 s after which a silent broadcast has ended.
+	minIdleTime = 3 * time.Minute
 	// clipEndDelay is the wait for a segment that reaches the end of a clip. The broadcast may have ended before.
 	clipEndDelay = 15 * time.Second
 	// maxClipFailureCount consecutive failed polls end the recording of a clip.
@@ -44,8 +46,8 @@ type Recorder struct {
 
 	// current is nil after a failed write.
 	current *recording
-	// caughtUpAt is the start of the latest poll that has left no segment to record.
-	caughtUpAt time.Time
+	// idleAt is the start of the latest poll at which the last recorded segment was known to end its broadcast and the window.
+	idleAt time.Time
 }
 
 // RecordStream records the window and all later segments until ctx ends. It fails only if it cannot read the archive at its start.
@@ -127,8 +129,9 @@ func (r *Recorder) pollWindow(ctx context.Context, selectSegments func(client.Wi
 			r.current, err = nil, storeErr
 		}
 	}
-	if err == nil && listing.IsComplete || errors.Is(err, client.ErrStreamOffline) {
-		r.caughtUpAt = startedAt
+	isCaughtUp := err == nil && listing.IsComplete && len(selected) > 0
+	if isCaughtUp && time.Since(r.current.getLastEntry().ProgramTime) > minIdleTime || errors.Is(err, client.ErrStreamOffline) && r.isIdle() {
+		r.idleAt = startedAt
 	}
 	return listing, err
 }
@@ -162,19 +165,21 @@ func (r *Recorder) copySegments(ctx context.Context, segments []client.WindowSeg
 		if storeErr = r.current.addSegment(ctx, listed, body, r.describeGap(listed)); storeErr == nil && len(r.current.entries)-r.current.committedCount >= maxUncommittedCount {
 			storeErr = r.current.commitPlaylist(ctx)
 		}
-		if storeErr != nil {
+		if r.idleAt = (time.Time{}); storeErr != nil {
 			return nil, storeErr
 		}
 	}
 	return fetchErr, r.current.commitPlaylist(ctx)
 }
 
+// isIdle reports whether each segment after the last recorded one is still in the window.
+func (r *Recorder) isIdle() bool { return time.Since(r.idleAt) < maxAwaitedAge }
+
 // describeGap returns and logs the vod.Entry.Gap of listed. A segment without a predecessor begins a new window. Its
-// number can jump, and then only a recent poll shows that the earlier window had no further segment.
+// number can jump, and then only uninterrupted polls show that no segment is lost.
 func (r *Recorder) describeGap(listed client.WindowSegment) string {
 	lastNumber := r.current.lastNumber
-	if lastNumber == 0 || listed.Number <= lastNumber+1 || listed.PreviousNumber == lastNumber ||
-		listed.PreviousNumber == 0 && time.Since(r.caughtUpAt) < maxAwaitedAge {
+	if lastNumber == 0 || listed.Number <= lastNumber+1 || listed.PreviousNumber == lastNumber || listed.PreviousNumber == 0 && r.isIdle() {
 		return ""
 	}
 	gap := fmt.Sprintf("%d-%d", lastNumber+1, listed.Number-1)

@@ -178,6 +178,17 @@ func TestRecorderFollowsLaterBroadcasts(t *testing.T) {
 	})
 }
 
+func TestGapIsMarkedIfTheWholeWindowHasExpiredDuringAStop(t *testing.T) {
+	runWithFixture(t, "the stream is offline at the restart", func(f *fixture) {
+		f.scheduleBroadcast(0, 0, 1, 20, media.ContentTypeMPEGTS)
+		f.scheduleBroadcast(2*time.Hour, 0, 100, 105, media.ContentTypeMPEGTS)
+		f.runRecorder(21 * time.Second)
+		time.Sleep(time.Hour)
+		f.runRecorder(2 * time.Hour)
+		f.checkArchive("1-10 | gap:11-99 100-105")
+	})
+}
+
 func TestRecordClip(t *testing.T) {
 	for _, test := range []struct {
 		start, end time.Duration

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/media"
@@ -24,6 +25,8 @@ const (
 	maxEntryCount = 21_600
 	// minPauseDuration without a segment starts the next recording.
 	minPauseDuration = segment.WindowDuration
+	// maxGapDuration is the longest gap within a recording.
+	maxGapDuration = time.Hour
 )
 
 // recording is the newest recording of an archive. After an error it may differ from the store, and must be read again.
@@ -75,10 +78,11 @@ func (r *recording) getLastEntry() vod.Entry {
 	return r.entries[len(r.entries)-1]
 }
 
-// canAppend is false after a pause, which usually separates two shows. A gap is no pause, and no tag ends EXT-X-MAP.
+// canAppend is false after a pause, which usually separates two shows. No tag ends EXT-X-MAP.
 func (r *recording) canAppend(listed client.WindowSegment, hasGap bool) bool {
 	last := r.getLastEntry()
-	isPause := !hasGap && listed.ProgramTime.Sub(last.ProgramTime.Add(last.Duration)) >= minPauseDuration
+	pause := listed.ProgramTime.Sub(last.ProgramTime.Add(last.Duration))
+	isPause := pause > maxGapDuration || !hasGap && pause >= minPauseDuration
 	return listed.Number > r.lastNumber && !isPause && len(r.entries) < maxEntryCount && path.Ext(last.URI) == vod.GetExtension(listed.ContentType)
 }
 
