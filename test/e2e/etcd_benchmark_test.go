@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
@@ -163,10 +165,15 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 	const maxSegmentBytes = 1 << 20
 	log, err := segmentlog.Open("log", segmentlog.Options{FS: memfs.New()})
 	f.checkError(err)
-	metrics := prometheus.NewRegistry()
+	metrics, leases := prometheus.NewRegistry(), access.NewLeases(&accesstest.Policies{})
+	f.services.Go(func() {
+		if client.WaitForRegistration(ctx) == nil {
+			leases.RenewFromEtcd(ctx, client.ConfirmAccessPolicy)
+		}
+	})
 	service, err := streamlog.New(streamlog.Options{
 		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		Self: self, Network: network, Metadata: client, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
+		Self: self, Network: network, Metadata: client, Leases: leases, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
 		Suspensions: suspension.NewDetector(nil), MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 	})
