@@ -31,6 +31,7 @@ type commands struct {
 	Takedown       TakedownCommand       `cmd:"" help:"Revoke a stream's key, end its broadcast and delete its window."`
 	Streams        StreamsCommand        `cmd:"" help:"List the live streams, with their viewers and upload problems."`
 	Events         EventsCommand         `cmd:"" help:"Print the feed of starts, ends, failovers, raids and takedowns."`
+	Usage          UsageCommand          `cmd:"" help:"Show the bytes and viewer-seconds of each stream, by the minute."`
 	Explain        ExplainCommand        `cmd:"" help:"Show why a stream is on each of its servers, and where a join would go."`
 	Status         StatusCommand         `cmd:"" help:"Show the nodes and the top streams of a cluster."`
 	Drain          DrainCommand          `cmd:"" help:"Hand a server's viewers, streams and window to other servers."`

@@ -26,6 +26,7 @@ const (
 type StreamsCommand struct {
 	Stream string `arg:"" optional:"" help:"Show only this stream, also if it is offline."`
 	AdminFlags
+	Top  int  `help:"List only this many streams, at most 1000, with the most viewers first."`
 	JSON bool `name:"json" help:"Print a JSON array instead of a table."`
 }
 
@@ -36,10 +37,17 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	streams := make([]client.StreamSummary, 1)
-	if c.Stream == "" {
-		streams, err = admin.ListStreams(ctx)
-	} else {
+	switch {
+	case c.Stream != "" && c.Top != 0:
+		return fmt.Errorf("--top is %d, but the argument %q selects one stream", c.Top, c.Stream)
+	case c.Stream != "":
 		streams[0], err = admin.GetStreamHealth(ctx, c.Stream)
+	case c.Top != 0:
+		var page client.StreamPage
+		page, err = admin.ListStreamsByViewers(ctx, "", c.Top)
+		streams = page.Streams
+	default:
+		streams, err = admin.ListStreams(ctx)
 	}
 	if err != nil {
 		return err

@@ -32,6 +32,8 @@ type Options struct {
 	Viewers ViewerGuard
 	// AdminToken authorizes ClassAdmin. With "", every such request is refused.
 	AdminToken string
+	// ReadToken, unless "", authorizes the GET and HEAD requests of ClassAdmin, so those must reveal no credential.
+	ReadToken string
 }
 
 // ViewerGuard checks the requests of ClassViewer. Guard implements it.
@@ -60,7 +62,7 @@ func (m *Mux) Handle(pattern string, class Class, handler http.Handler) {
 	case class == ClassViewer && viewers != nil:
 		m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { viewers.ServeViewer(writer, request, handler) })
 	case class == ClassAdmin:
-		m.routes.Handle(pattern, requireAdmin(m.options.AdminToken, handler))
+		m.routes.Handle(pattern, requireAdmin(m.options, handler))
 	default:
 		panic(fmt.Sprintf("route %q has access class %d, which this Mux cannot check", pattern, class))
 	}
@@ -88,14 +90,25 @@ func (m *Mux) FindPattern(request *http.Request) string {
 	return pattern
 }
 
-func requireAdmin(token string, next http.Handler) http.HandlerFunc {
-	expected := sha256.Sum256([]byte(token)) // Digests also hide the token's length.
+func requireAdmin(options Options, next http.Handler) http.HandlerFunc {
+	isAdminToken, isReadToken := newTokenMatcher(options.AdminToken), newTokenMatcher(options.ReadToken)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		actual := sha256.Sum256([]byte(api.GetBearerToken(request.Header)))
-		if token == "" || subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
+		switch token := api.GetBearerToken(request.Header); {
+		case isAdminToken(token), isReadToken(token) && (request.Method == http.MethodGet || request.Method == http.MethodHead):
+			next.ServeHTTP(writer, api.AttachCommand(request))
+		case isReadToken(token):
+			api.WriteError(writer, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "the read token does not allow %s, which needs the admin token", request.Method))
+		default:
 			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
-			return
 		}
-		next.ServeHTTP(writer, api.AttachCommand(request))
+	}
+}
+
+// newTokenMatcher returns a comparison in constant time. Nothing matches an empty expected.
+func newTokenMatcher(expected string) func(actual string) bool {
+	expectedDigest := sha256.Sum256([]byte(expected)) // Digests also hide the token's length.
+	return func(actual string) bool {
+		actualDigest := sha256.Sum256([]byte(actual))
+		return expected != "" && subtle.ConstantTimeCompare(actualDigest[:], expectedDigest[:]) == 1
 	}
 }

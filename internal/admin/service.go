@@ -69,10 +69,12 @@ type Service struct {
 	regionReport  cachedValue[regionReport]
 	clusterStatus cachedValue[api.ClusterStatus]
 	allStreams    cachedValue[streamReport]
+	ranker        *ranker
+	usage         usageCache
 }
 
-// New returns a Service. It has no background work.
-func New(options Options) *Service { return &Service{options: options} }
+// New returns a Service. The caller must call RunRanking.
+func New(options Options) *Service { return &Service{options: options, ranker: newRanker()} }
 
 // RegisterRoutes adds the public routes, which need the admin token, to mux.
 func (s *Service) RegisterRoutes(mux *access.Mux) {
@@ -84,6 +86,7 @@ func (s *Service) RegisterRoutes(mux *access.Mux) {
 		api.RouteDrainServer:  api.NewJSONHandler(s.drainServer),
 		api.RouteRemoveNode:   api.NewJSONHandler(s.removeNode),
 		api.RouteListStreams:  api.NewJSONHandler(s.listStreams),
+		api.RouteListUsage:    api.NewJSONHandler(s.listUsage),
 		api.RouteStreamHealth: api.NewJSONHandler(s.getStreamHealth),
 		api.RouteAnnounceRaid: newStreamHandler(commandTimeout, s.announceRaid),
 		api.RouteCancelRaid:   newStreamHandler(commandTimeout, s.cancelRaid),
@@ -120,6 +123,9 @@ func (s *Service) NewInternalHandler() http.Handler {
 		return s.regionReport.getValue(request.Context(), cacheLifetime, s.collectOwnRegion), nil
 	}))
 	mux.Handle("GET "+pathUploads, newUploadsHandler(s.options.Uploads))
+	mux.Handle("GET "+pathUsage, newMinuteHandler(func(ctx context.Context, minute time.Time) (usageReport, error) {
+		return s.pollUsage(ctx, s.options.Self.Region, minute, nodeTimeout), nil
+	}))
 	mux.Handle("GET "+pathStreams, api.NewJSONHandler(func(request *http.Request) (streamReport, error) {
 		return s.collectOwnStreams(request.Context(), parseSelection(request)), nil
 	}))

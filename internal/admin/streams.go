@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,25 +39,24 @@ func (s *Service) startRecordWait(ctx context.Context) (waitForRecords func() er
 // listStreams takes the names from this node's watch of the records, so it lists the streams of an
 // unreachable region too.
 func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
-	query := request.URL.Query()
-	limit, err := strconv.Atoi(cmp.Or(query.Get(api.QueryLimit), strconv.Itoa(api.MaxPageSize)))
-	if err != nil || limit < 1 || limit > api.MaxPageSize {
-		return api.StreamPage{}, api.NewInvalidRequest("%s is %.32q, expected 1 to %d", api.QueryLimit, query.Get(api.QueryLimit), api.MaxPageSize)
+	limit, err := api.GetPageLimit(request)
+	if err != nil {
+		return api.StreamPage{}, err
 	}
-	after, maxAge := query.Get(api.QueryAfter), cacheLifetime
-	if after != "" {
-		if after, err = api.ParseStreamName(after); err != nil {
-			return api.StreamPage{}, api.NewInvalidRequest("%s is not the value of next: %v", api.QueryAfter, err)
-		}
-		maxAge = listingLifetime
+	switch order := request.URL.Query().Get(api.QuerySort); order {
+	case api.SortByViewers:
+		return s.listRankedStreams(request, limit)
+	case "", api.SortByName:
+	default:
+		return api.StreamPage{}, api.NewInvalidRequest("%s is %.32q, expected %s or %s", api.QuerySort, order, api.SortByName, api.SortByViewers)
 	}
-	waitForRecords := s.startRecordWait(request.Context())
-	report := s.allStreams.getValue(request.Context(), maxAge, func(ctx context.Context) streamReport {
-		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
-	})
-	isUnconfirmed := waitForRecords() != nil
-	if err := s.options.Metadata.CheckHistoryIntact(); err != nil {
-		return api.StreamPage{}, fmt.Errorf("the list of live streams may be incomplete: %w", err)
+	after, maxAge, err := parseNameCursor(request)
+	if err != nil {
+		return api.StreamPage{}, err
+	}
+	report, isUnconfirmed := s.collectAllStreams(request.Context(), maxAge)
+	if err := s.checkListComplete(); err != nil {
+		return api.StreamPage{}, err
 	}
 	names := slices.DeleteFunc(s.options.Directory.ListLiveStreams(), func(name string) bool { return name <= after })
 	slices.Sort(names)
@@ -72,6 +70,33 @@ func (s *Service) listStreams(request *http.Request) (api.StreamPage, error) {
 		page.Streams = append(page.Streams, summary)
 	}
 	return page, nil
+}
+
+// parseNameCursor returns the stream after which a page begins, and the age of the figures that the page may use.
+func parseNameCursor(request *http.Request) (after string, maxAge time.Duration, err error) {
+	if after = request.URL.Query().Get(api.QueryAfter); after == "" {
+		return "", cacheLifetime, nil
+	}
+	if after, err = api.ParseStreamName(after); err != nil {
+		return "", 0, api.NewInvalidRequest("%s is not the value of next: %v", api.QueryAfter, err)
+	}
+	return after, listingLifetime, nil
+}
+
+// collectAllStreams polls every node, unless the last poll is within maxAge. It also lets the watch of the records catch up.
+func (s *Service) collectAllStreams(ctx context.Context, maxAge time.Duration) (report streamReport, isUnconfirmed bool) {
+	waitForRecords := s.startRecordWait(ctx)
+	report = s.allStreams.getValue(ctx, maxAge, func(ctx context.Context) streamReport {
+		return s.collectStreams(ctx, health.Selection{IncludesAll: true})
+	})
+	return report, waitForRecords() != nil
+}
+
+func (s *Service) checkListComplete() error {
+	if err := s.options.Metadata.CheckHistoryIntact(); err != nil {
+		return fmt.Errorf("the list of live streams may be incomplete: %w", err)
+	}
+	return nil
 }
 
 func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, error) {
@@ -95,7 +120,11 @@ func (s *Service) summarizeStream(report streamReport, stream string) api.Stream
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
 	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
-	return api.StreamSummary{StreamCondition: condition, Renditions: append([]segment.Rendition{}, location.Renditions.ListRenditions()...), ViewerCount: report.ViewerCounts[stream]}
+	summary := api.StreamSummary{StreamCondition: condition, Renditions: append([]segment.Rendition{}, location.Renditions.ListRenditions()...), ViewerCount: report.ViewerCounts[stream]}
+	if location.Live && location.StartedAtMillis != 0 {
+		summary.StartedAt = time.UnixMilli(location.StartedAtMillis).UTC()
+	}
+	return summary
 }
 
 // collectStatusStreams reports on the top streams of status and on the troubled streams, within regionTimeout. It does not

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 import "bitlark.example/bitlark/internal/segment"
 
 // Routes of the admin API that report on streams.
@@ -13,14 +15,20 @@ const (
 	QueryLimit = "limit"
 	// MaxPageSize is the default of QueryLimit, and its highest value.
 	MaxPageSize = 1000
+	// QuerySort is the order of RouteListStreams: SortByName, which is the default, or SortByViewers.
+	QuerySort     = "sort"
+	SortByName    = "name"
+	SortByViewers = "viewers"
 )
 
 // StreamPage is the body of RouteListStreams.
 type StreamPage struct {
-	// Streams are live, and ascending by name.
+	// Streams are live, and ascending by name or descending by viewers.
 	Streams []StreamSummary `json:"streams"`
 	// Next is the QueryAfter of the next page, or "" on the last.
 	Next string `json:"next,omitempty"`
+	// CountedAt is when the viewers of a list by viewers were counted.
+	CountedAt time.Time `json:"counted_at,omitzero"`
 	// UnreachableRegions are missing from the counts.
 	UnreachableRegions []string `json:"unreachable_regions,omitempty"`
 	// Unconfirmed is true if etcd has not answered, so Streams may lack live streams and include ended ones.
@@ -30,7 +38,10 @@ type StreamPage struct {
 // StreamSummary is the body of RouteStreamHealth.
 type StreamSummary struct {
 	StreamCondition
+	// ViewerCount omits the viewers that have received no video yet.
 	ViewerCount int `json:"viewer_count"`
+	// StartedAt is the time of the live broadcast's EventBroadcastStarted.
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// Renditions are those that the newest broadcast declares, the default first.
 	Renditions []segment.Rendition `json:"renditions"`
 	// Unconfirmed is true if etcd has not confirmed Live, or the list that has this element.

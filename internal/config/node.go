@@ -76,6 +76,7 @@ type Directory struct {
 	Node `embed:""`
 
 	AdminTokenFile string `help:"File with the admin token." type:"path"`
+	ReadTokenFile  string `help:"File with a token that allows only the GET requests of the admin API." type:"path"`
 	RegionMapFile  string `help:"YAML file that maps each region to a list of viewer address prefixes." type:"path"`
 
 	WebhookURLs       []string `help:"URLs to which each event is posted. One of the directory nodes that list a URL sends to it." name:"webhook-urls"`

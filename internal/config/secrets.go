@@ -17,13 +17,27 @@ func (c Common) ReadSecrets() (credentials.Secrets, error) {
 }
 
 // ReadAdminToken returns the content of the setting admin-token-file.
-func ReadAdminToken(path string) (string, error) {
-	tokens, err := ReadSecretFile("admin-token-file", path)
+func ReadAdminToken(path string) (string, error) { return readToken("admin-token-file", path) }
+
+// LoadReadToken returns the content of the setting read-token-file, or "" without it.
+func (d Directory) LoadReadToken(adminToken string) (string, error) {
+	if d.ReadTokenFile == "" {
+		return "", nil
+	}
+	token, err := readToken("read-token-file", d.ReadTokenFile)
+	if err == nil && token == adminToken {
+		return "", fmt.Errorf("read-token-file %q has the admin token, expected another one", d.ReadTokenFile)
+	}
+	return token, err
+}
+
+func readToken(key, path string) (string, error) {
+	tokens, err := ReadSecretFile(key, path)
 	if err != nil {
 		return "", err
 	}
 	if len(tokens) != 1 {
-		return "", fmt.Errorf("admin-token-file %q has %d tokens, expected 1", path, len(tokens))
+		return "", fmt.Errorf("%s %q has %d tokens, expected 1", key, path, len(tokens))
 	}
 	return string(tokens[0]), nil
 }

@@ -25,7 +25,9 @@ type audience struct {
 
 	// sampledViewerCount is the number of slots at the last maintenance.
 	sampledViewerCount atomic.Int32
-	standbyPlan        atomic.Pointer[standbyPlan]
+	// watchingCount is the number of slots with hasVideo.
+	watchingCount atomic.Int32
+	standbyPlan   atomic.Pointer[standbyPlan]
 
 	// Guarded by slotTable.mu.
 	admittedCount uint64

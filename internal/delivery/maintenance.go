@@ -7,6 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const maintenanceInterval = timeouts.ProofInterval
@@ -37,10 +38,16 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	var demand linkDemand
+	// After a pause of this server, its viewers count for no longer than their slots could last.
+	sampledFrom := timing.GetLater(table.sampledAt, now.Add(-timeouts.SlotLease))
+	table.sampledAt = now
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		requiredBps := watching.computeRequiredBitrate()
 		watching.sampledViewerCount.Store(int32(len(watching.slots)))
+		if !watching.replica.GetSnapshot().Ended {
+			s.options.Usage.CountViewers(watching.stream, int(watching.watchingCount.Load()), sampledFrom, now)
+		}
 		for visited := range watching.slots {
 			visited.mu.Lock()
 			if table.removeIfExpired(now, visited) {

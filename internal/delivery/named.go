@@ -105,5 +105,15 @@ func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, s
 		return err
 	}
 	s.service.metrics.deliveries.Inc()
+	s.recordVideo(len(sent.Body))
 	return nil
+}
+
+// recordVideo follows the write of a body of byteCount bytes.
+func (s *Session) recordVideo(byteCount int) {
+	if s.isHead {
+		return
+	}
+	s.slot.applyUpdate(func(served *slot) { served.setWatchingState(served.isLinked, true) })
+	s.service.options.Usage.CountBytes(s.Stream, byteCount)
 }

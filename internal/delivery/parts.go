@@ -230,6 +230,9 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 		}
 	}
 	err := p.service.options.Scheduler.WriteTransfer(ctx, writer, transfer, pending)
+	if err == nil {
+		p.recordVideo(len(pending))
+	}
 	body.hasBegun, body.offset, body.writtenAt, p.grantedBytes = true, body.offset+len(pending), time.Now(), 0
 	return err
 }

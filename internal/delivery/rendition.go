@@ -139,7 +139,9 @@ func (t *slotTable) changeRendition(session *Session, source *replica.Replica, i
 	}
 	t.endArrival(moved)
 	delete(left.slots, moved)
+	moved.setWatchingState(false, moved.hasVideo)
 	moved.audience, joined.slots[moved] = joined, struct{}{}
+	moved.setWatchingState(true, moved.hasVideo)
 	moved.grantedBps, moved.streamedUntil, moved.namedParts = min(joined.getDeclaredBitrate(), moved.bitrateBps), bytePosition{}, nil
 	t.removeIfEmpty(left)
 	return true

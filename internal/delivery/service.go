@@ -24,6 +24,7 @@ import (
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer"
+	"bitlark.example/bitlark/internal/usage"
 )
 
 // Router finds another server for a viewer.
@@ -72,8 +73,10 @@ type Options struct {
 	// MaxSlotsPerAddress is the limit of admission.AddressUsage.CanGrow.
 	MaxSlotsPerAddress int
 	GetClientAddress   func(*http.Request) netip.Addr
-	Logger             *slog.Logger
-	Metrics            prometheus.Registerer
+	// Usage may be nil.
+	Usage   *usage.Meter
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Service serves the live endpoint of one server.
@@ -100,7 +103,7 @@ func New(options Options) *Service {
 		serverValue:  []string{string(options.Self.ID)},
 	}
 	service.slots = &slotTable{
-		options: &service.options, budget: admission.NewBudget(options.Self.CapacityBps),
+		options: &service.options, sampledAt: time.Now(), budget: admission.NewBudget(options.Self.CapacityBps),
 		addresses: admission.AddressTable{}, audiences: map[string]*audience{}, forwards: map[uint64]forward{},
 		releasedSlots: map[uint64]releasedSlot{},
 		absences:      map[uint64]absence{},
@@ -173,7 +176,9 @@ func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 	defer s.slots.mu.Unlock()
 	loads := make(map[string]placement.StreamLoad, len(s.slots.audiences))
 	for stream, watching := range s.slots.audiences {
-		loads[stream] = placement.StreamLoad{ViewerCount: len(watching.slots) - watching.arrivingCount, AdmittedCount: watching.admittedCount}
+		viewerCount := len(watching.slots) - watching.arrivingCount
+		waitingCount := max(viewerCount-int(watching.watchingCount.Load()), 0)
+		loads[stream] = placement.StreamLoad{ViewerCount: viewerCount, WaitingCount: waitingCount, AdmittedCount: watching.admittedCount}
 	}
 	return loads
 }

@@ -36,6 +36,8 @@ type Session struct {
 	isReservation bool
 	// hasSlot is true if the viewer had a slot on this server before this request, for any stream.
 	hasSlot bool
+	// isHead is true for a HEAD request, whose response has no body.
+	isHead bool
 	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
 	hasSpentLookupTime bool
 
@@ -84,6 +86,7 @@ func (s *Service) newSession(request SessionRequest) Session {
 }
 
 func (s *Session) openSlot(httpRequest *http.Request) error {
+	s.isHead = httpRequest.Method == http.MethodHead
 	existing := s.service.slots.getSlot(s.claims.ViewerID)
 	if s.hasSlot = existing != nil; s.hasSlot {
 		s.kind = placement.ViewerDisplaced

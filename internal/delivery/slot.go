@@ -43,8 +43,12 @@ type slot struct {
 	// isShed is true once the link cannot carry the viewer after a rise above grantedBps.
 	isShed    bool
 	isRemoved bool
-	lease     admission.Lease
-	region    string
+	// isLinked is true while the slot is in audience.slots.
+	isLinked bool
+	// hasVideo is true once a whole segment or part of the stream has been sent to the viewer.
+	hasVideo bool
+	lease    admission.Lease
+	region   string
 	// awaitedNumber is the highest segment for whose grant a playlist request has waited. The viewer's next
 	// segment request uses those grantedBytes.
 	awaitedNumber uint64
@@ -125,3 +129,13 @@ func (s *slot) applyUpdate(update func(*slot)) {
 // isValid is false after the slot's removal, and once it is shed.
 // The viewer's next request is then admitted again. It requires s.mu.
 func (s *slot) isValid() bool { return !s.isRemoved && !s.isShed }
+
+// setWatchingState keeps audience.watchingCount equal to its linked slots with video. It requires exclusive access to s.
+func (s *slot) setWatchingState(isLinked, hasVideo bool) {
+	if wasCounted, isCounted := s.isLinked && s.hasVideo, isLinked && hasVideo; wasCounted && !isCounted {
+		s.audience.watchingCount.Add(-1)
+	} else if !wasCounted && isCounted {
+		s.audience.watchingCount.Add(1)
+	}
+	s.isLinked, s.hasVideo = isLinked, hasVideo
+}

@@ -57,6 +57,7 @@ func (t *slotTable) completeSwitch(current *slot) {
 	replacement.history.MergeCredit(current.history)
 	replacement.formerServer, replacement.rank = current.formerServer, current.rank
 	replacement.audience.admittedCount++
+	replacement.hasVideo = replacement.hasVideo || current.hasVideo && replacement.audience.stream == current.audience.stream
 	t.budget.ForceBitrate(current.bitrateBps, replacement.bitrateBps)
 	t.linkSlot(replacement)
 	t.releasePendingSwitch(current)

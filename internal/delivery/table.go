@@ -19,6 +19,7 @@ type slotTable struct {
 	slots sync.Map
 
 	mu            sync.Mutex // Guards the fields below, and changes to slots.
+	sampledAt     time.Time  // Of the last maintenance.
 	budget        *admission.Budget
 	addresses     admission.AddressTable
 	audiences     map[string]*audience    // By replica key.
@@ -162,6 +163,7 @@ func (t *slotTable) endArrival(arrived *slot) {
 
 func (t *slotTable) linkSlot(linked *slot) {
 	linked.audience.slots[linked] = struct{}{}
+	linked.setWatchingState(true, linked.hasVideo)
 	t.addresses.AddUsage(linked.address, 1, linked.bitrateBps)
 	t.slots.Store(linked.viewerID, linked)
 }
@@ -185,6 +187,7 @@ func (t *slotTable) unlinkSlot(removed *slot) {
 	t.endArrival(removed)
 	t.addresses.AddUsage(removed.address, -1, -removed.bitrateBps)
 	delete(removed.audience.slots, removed)
+	removed.setWatchingState(false, removed.hasVideo)
 	t.removeIfEmpty(removed.audience)
 }
 

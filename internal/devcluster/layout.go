@@ -75,6 +75,10 @@ func (l *layout) buildManifest() (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
+	readTokenPath := GetReadTokenPath(l.options.DataDir)
+	if err := createSecretFile(readTokenPath); err != nil {
+		return Manifest{}, err
+	}
 	manifest := Manifest{AdminToken: adminToken}
 	scheme := "http://"
 	var certificateFlags, ingressAddresses []string
@@ -112,7 +116,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 	}
 	serverFlags := append([]string{fmt.Sprintf("--capacity-mbps=%v", l.options.ServerCapacityMbps)}, l.options.ServerFlag...)
 	for regionIndex := range l.options.Regions {
-		directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
+		directoryFlags := append([]string{"--admin-token-file=" + tokenPath, "--read-token-file=" + readTokenPath}, l.options.DirectoryFlag...)
 		if !l.options.NoIngress {
 			ingressAddresses = append(ingressAddresses, l.allocateAddress())
 			directoryFlags = append(directoryFlags, "--ingress-urls=http://"+ingressAddresses[regionIndex])

@@ -92,3 +92,8 @@ func writeManifest(dataDirectory string, manifest Manifest) error {
 	}
 	return os.Rename(path+".tmp", path)
 }
+
+// GetReadTokenPath returns the file that holds the read token.
+func GetReadTokenPath(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "read-token")
+}

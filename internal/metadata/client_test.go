@@ -112,8 +112,10 @@ func TestRetiredRecordKeepsCeilingAndLeavesWatch(t *testing.T) {
 		Stream: "s", Ceiling: 1000, Epoch: 3, Owner: metadata.Holder{ID: "a"}, Backup: metadata.Holder{ID: "b"}, BitrateBps: 6e6, Live: true,
 	})
 	checkObserved(t, reader, set, "s", true)
-	if actual, _ := set.records.Load("s"); actual != record.GetLocation() {
-		t.Errorf("observed location = %+v, expected %+v", actual, record.GetLocation())
+	expected := record.GetLocation()
+	expected.StartedAtMillis = record.Announced.StartedAtMillis
+	if actual, _ := set.records.Load("s"); actual != expected || expected.StartedAtMillis == 0 {
+		t.Errorf("observed location = %+v, expected %+v with a start", actual, expected)
 	}
 	record.Retired = true
 	swapRecord(t, writer, record)

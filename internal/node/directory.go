@@ -54,7 +54,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 		MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	guard := &access.Guard{Self: m.self.ID, Policies: policySource{m}, Signer: m.signer}
-	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
+	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken, ReadToken: files.readToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
 	hls.RegisterSteering(mux, m.metadata, m.signer, service.DescribeAudience)
 	service.RegisterRoutes(mux)
 	web.RegisterRoutes(mux, m.self, m.metadata)
@@ -67,7 +67,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	adminService.RegisterRoutes(mux)
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addEventServices(mux, settings.WebhookURLs, files.webhookSigner)
-	m.addServices(service.Run, m.metadata.RunGarbageCollection)
+	m.addServices(service.Run, adminService.RunRanking, m.metadata.RunGarbageCollection)
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, admin.ConfirmCallers(mux), func(context.Context) error { return nil })
 }

@@ -14,9 +14,9 @@ type LoadedFiles struct {
 }
 
 type directoryFiles struct {
-	adminToken    string
-	addresses     *clientaddress.Resolver
-	webhookSigner webhook.Signer
+	adminToken, readToken string
+	addresses             *clientaddress.Resolver
+	webhookSigner         webhook.Signer
 }
 
 func (f *LoadedFiles) loadKeyring(settings config.Node) (keyring, error) {
@@ -38,6 +38,10 @@ func (f *LoadedFiles) loadDirectoryFiles(settings config.Directory) (*directoryF
 	if err != nil {
 		return nil, err
 	}
+	readToken, err := settings.LoadReadToken(adminToken)
+	if err != nil {
+		return nil, err
+	}
 	prefixesByRegion, err := settings.ReadRegionMap()
 	if err != nil {
 		return nil, err
@@ -50,6 +54,6 @@ func (f *LoadedFiles) loadDirectoryFiles(settings config.Directory) (*directoryF
 	if err != nil {
 		return nil, err
 	}
-	f.directory = &directoryFiles{adminToken, addresses, webhookSigner}
+	f.directory = &directoryFiles{adminToken, readToken, addresses, webhookSigner}
 	return f.directory, nil
 }

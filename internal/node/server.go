@@ -29,9 +29,13 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 	"bitlark.example/bitlark/internal/transport/clientaddress"
 	"bitlark.example/bitlark/internal/transport/requestbody"
+	"bitlark.example/bitlark/internal/usage"
 )
 
-const bitsPerMegabit = 1e6
+const (
+	bitsPerMegabit     = 1e6
+	usageDirectoryName = "usage"
+)
 
 // server holds the services of one server.
 type server struct {
@@ -119,6 +123,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	if err := s.keepOutageStart(settings.DataDir); err != nil {
 		return nil, err
 	}
+	meter := usage.NewMeter(filepath.Join(settings.DataDir, usageDirectoryName), s.Logger)
+	s.addServices(meter.Run)
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = streamlog.New(streamlog.Options{
 		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
@@ -127,7 +133,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		StoppedBootIDs: s.recordBoot(settings.DataDir),
 		HeldStreams:    heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
 		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
-		UploadBudget: uploadBudget, Uploads: s.uploads, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
+		UploadBudget: uploadBudget, Uploads: s.uploads, Usage: meter, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -137,7 +143,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	raids := raid.New(hub)
 	guard := &access.Guard{Self: s.self.ID, Policies: policyStore{s}, Leases: s.leases, Signer: s.signer}
 	s.delivery = delivery.New(delivery.Options{
-		Self: s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
+		Usage: meter,
+		Self:  s.self, Network: s.network, Roster: s.metadata, Hub: hub, Raids: raids, Router: directoryAgent, Signer: s.signer, Scheduler: scheduler,
 		GetCopyBps:           func() int64 { return hub.GetCopyBps() + s.ingest.GetCopyBps() },
 		GetRepairBps:         s.ingest.GetRepairBps,
 		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
@@ -189,7 +196,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
 	s.addInternalRoutes(directory.HTTPProtocol, mux)
 	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
-	adminHandler := admin.NewServerHandler(s.self, s, s.uploads, s.Metrics)
+	adminHandler := admin.AddUsageRoute(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), meter)
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))
 	s.monitorStorage(settings.DataDir, scheduler)
 	s.addFlagGauge("draining", "1 while the server is draining or drained.", func() bool { return notify.IsClosed(s.drain.started) })

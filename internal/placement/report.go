@@ -40,6 +40,8 @@ type ServerLoad struct {
 type ReplicaReport struct {
 	Stream      string
 	ViewerCount int
+	// WaitingCount is that of StreamLoad. Only the admin API reads it.
+	WaitingCount int
 	// AdmittedCount is cumulative since the replica started.
 	AdmittedCount uint64
 	// Source is "" on the owner and on the backup.
@@ -82,6 +84,8 @@ type ServerBudget struct {
 // StreamLoad is the audience of one stream on one server.
 type StreamLoad struct {
 	ViewerCount int
+	// WaitingCount is the part of ViewerCount that has received no video yet.
+	WaitingCount int
 	// AdmittedCount counts arrivals, except planned moves, since the stream last had no viewer.
 	AdmittedCount uint64
 }

@@ -116,6 +116,9 @@ func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, 
 	header.Set("Cache-Control", cacheScope+", max-age=300, immutable")
 	header.Set(api.HeaderServer, string(s.options.Self.ID))
 	err := s.options.Egress.WriteBody(ctx, writer, egress.ClassWindow, saved.Body, deadline)
+	if stream, _ := api.GetStreamName(request); err == nil && request.Method != http.MethodHead {
+		s.options.Usage.CountBytes(stream, len(saved.Body))
+	}
 	if !errors.Is(err, egress.ErrLinkBusy) {
 		if err != nil && ctx.Err() != nil {
 			s.ReportFetch(request.PathValue("stream"), saved.Number, errFetchEvicted)

@@ -29,6 +29,7 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer"
 	"bitlark.example/bitlark/internal/transport/requestbody"
+	"bitlark.example/bitlark/internal/usage"
 )
 
 // Metadata is the part of metadata.Client that ingest uses.
@@ -97,6 +98,7 @@ type Options struct {
 	MaxSegmentBytes  int
 	UploadBudget     *requestbody.Budget
 	Uploads          *health.Tracker
+	Usage            *usage.Meter
 	GetClientAddress func(*http.Request) netip.Addr
 	// MaxBitrateBps is the highest bitrate that a broadcast may declare, and the default.
 	MaxBitrateBps int64

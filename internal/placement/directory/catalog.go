@@ -43,13 +43,15 @@ func (s *Service) CountViewers(includesAll bool, names []string) map[string]int 
 	return counts
 }
 
-// visitReplicas calls visit for each reported replica of the region, with the name of its stream. It holds s.mutex for one server at a time.
+// visitReplicas calls visit for each reported replica of the region, with the name of its stream and only the viewers that
+// have received video. It holds s.mutex for one server at a time.
 func (s *Service) visitReplicas(visit func(placement.ReplicaReport)) {
 	for _, member := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, s.options.Self.Region) {
 		s.mutex.Lock()
 		if current := s.sessions[member.ID]; current != nil {
 			for _, replica := range current.replicas {
 				replica.Stream, _ = cluster.SplitReplicaKey(replica.Stream)
+				replica.ViewerCount -= replica.WaitingCount
 				visit(replica)
 			}
 		}

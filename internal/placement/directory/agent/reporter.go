@@ -123,7 +123,7 @@ func (r *reporter) publishSample(load placement.ServerLoad) {
 	next := &sample{load, make(map[string]placement.ReplicaReport, len(replicas)), make(chan struct{})}
 	for _, replica := range replicas {
 		streamLoad := streamLoads[replica.Stream]
-		replica.ViewerCount, replica.AdmittedCount = streamLoad.ViewerCount, streamLoad.AdmittedCount
+		replica.ViewerCount, replica.WaitingCount, replica.AdmittedCount = streamLoad.ViewerCount, streamLoad.WaitingCount, streamLoad.AdmittedCount
 		next.replicas[replica.Stream] = replica
 	}
 	if previous := r.newestSample.Swap(next); previous != nil {

@@ -226,6 +226,7 @@ type ReplicaReport struct {
 	Late            bool                   `protobuf:"varint,9,opt,name=late,proto3" json:"late,omitempty"`
 	Reason          string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	StartedAtMillis int64                  `protobuf:"varint,11,opt,name=started_at_millis,json=startedAtMillis,proto3" json:"started_at_millis,omitempty"`
+	WaitingCount    int64                  `protobuf:"varint,12,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -333,6 +334,13 @@ func (x *ReplicaReport) GetReason() string {
 func (x *ReplicaReport) GetStartedAtMillis() int64 {
 	if x != nil {
 		return x.StartedAtMillis
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetWaitingCount() int64 {
+	if x != nil {
+		return x.WaitingCount
 	}
 	return 0
 }
@@ -1530,7 +1538,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bdraining\x18\b \x01(\bR\bdraining\x12/\n" +
 	"\x13accepts_connections\x18\t \x01(\bR\x12acceptsConnections\x12\x1c\n" +
 	"\tcongested\x18\n" +
-	" \x01(\bR\tcongested\"\xd8\x02\n" +
+	" \x01(\bR\tcongested\"\xfd\x02\n" +
 	"\rReplicaReport\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12%\n" +
@@ -1543,7 +1551,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04late\x18\t \x01(\bR\x04late\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12*\n" +
-	"\x11started_at_millis\x18\v \x01(\x03R\x0fstartedAtMillis\"\xc1\x01\n" +
+	"\x11started_at_millis\x18\v \x01(\x03R\x0fstartedAtMillis\x12#\n" +
+	"\rwaiting_count\x18\f \x01(\x03R\fwaitingCount\"\xc1\x01\n" +
 	"\x0eStreamLocation\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

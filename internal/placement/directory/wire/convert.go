@@ -51,6 +51,7 @@ func EncodeReplica(replica placement.ReplicaReport) *directorypb.ReplicaReport {
 	return &directorypb.ReplicaReport{
 		Stream:          replica.Stream,
 		ViewerCount:     int64(replica.ViewerCount),
+		WaitingCount:    int64(replica.WaitingCount),
 		AdmittedCount:   replica.AdmittedCount,
 		Source:          string(replica.Source),
 		Depth:           int64(replica.Depth),
@@ -68,6 +69,7 @@ func DecodeReplica(message *directorypb.ReplicaReport) placement.ReplicaReport {
 	return placement.ReplicaReport{
 		Stream:          message.GetStream(),
 		ViewerCount:     int(message.GetViewerCount()),
+		WaitingCount:    int(message.GetWaitingCount()),
 		AdmittedCount:   message.GetAdmittedCount(),
 		Source:          cluster.NodeID(message.GetSource()),
 		Depth:           int(message.GetDepth()),
