@@ -94,13 +94,14 @@ func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources 
 	}
 }
 
-// learnLocation adopts location if it is the first one or has a newer epoch.
+// learnLocation adopts location if it is the first one or has a newer epoch. The renditions of an opened broadcast change
+// within its epoch, at the first upload, so a location of the same epoch may also supersede or restore the replica.
 func (r *Replica) learnLocation(location cluster.StreamLocation, now time.Time) {
-	if r.isStarted() && location.Epoch <= r.location.Epoch {
+	changesKey := r.selector != "" && !r.isOrigin && location.SelectRendition(r.selector).Stream != r.location.Stream
+	if r.isStarted() && location.Epoch <= r.location.Epoch && !changesKey {
 		return
 	}
-	r.setLocation(location, now)
-	if self := r.hub.options.Self; location.Owner != self && location.Backup != self {
+	if self := r.hub.options.Self; r.setLocation(location, now) && location.Owner != self && location.Backup != self {
 		r.leaveOrigin(now)
 	}
 }

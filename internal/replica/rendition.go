@@ -25,7 +25,7 @@ func (h *Hub) ResolveKey(stream, selector string) string {
 	}
 	key := cluster.FormatReplicaKey(stream, selector)
 	var newest cluster.StreamLocation
-	for _, candidate := range [...]string{stream, key} {
+	for _, candidate := range [...]string{key, stream} {
 		if value, found := h.replicas.Load(candidate); found {
 			if location := value.(*Replica).GetSnapshot().Location; location.Stream != "" && location.Epoch >= newest.Epoch {
 				newest = location
@@ -77,7 +77,7 @@ func (h *Hub) lockOrigin(location cluster.StreamLocation, rendition segment.Rend
 	r, now := h.lockReplica(key), time.Now()
 	if previous := r.location.Renditions; r.selector == "" && !previous.IsZero() && previous != location.Renditions {
 		r.mu.Unlock() // Nothing else tells the replica of a rendition that a new broadcast lacks.
-		h.updateStreamReplicas(key, func(r *Replica) { r.learnLocation(location, now) })
+		h.updateStreamReplicas(key, func(r *Replica) { r.setLocation(location, now) })
 		r = h.lockReplica(key)
 	}
 	r.becomeOrigin(location, now)

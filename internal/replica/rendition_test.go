@@ -17,9 +17,7 @@ func (c *testCluster) saveRenditions(number uint64, names ...string) {
 	}
 	renditions, _ := segment.NewRenditions(declared) // The names are valid.
 	c.updateState(func() {
-		if c.silent = true; renditions != c.location.Renditions {
-			c.location.Renditions, c.location.Epoch = renditions, c.location.Epoch+1
-		}
+		c.silent, c.location.Renditions = true, renditions // An opened broadcast has its epoch before its renditions.
 		for index, name := range names {
 			saved := &segment.Segment{SavedAt: time.Now(), Info: segment.Info{
 				Number: number, Duration: segmentDuration, IsGap: name == "stopped", RenditionRef: segment.RenditionRef{Renditions: renditions, RenditionIndex: index},

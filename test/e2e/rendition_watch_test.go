@@ -132,7 +132,7 @@ func (s *switchingViewer) receiveSegments(ctx context.Context, t *testing.T, opt
 
 // levelSwitchScript makes hls.js load another rendition every 3 s, and records the heights that it shows.
 const levelSwitchScript = `window.heights = new Set();
-setInterval(() => hls.loadLevel = (hls.loadLevel + 1) % hls.levels.length, 3000);
+setInterval(() => hls.currentLevel >= 0 && (hls.loadLevel = 1 - hls.loadLevel), 3000);
 void setInterval(() => heights.add(document.querySelector("video").videoHeight), 100)`
 
 func TestViewersSwitchRenditionsThroughFaults(t *testing.T) {
