@@ -28,6 +28,7 @@ func BuildReport(scenario *workload.Scenario, run Run, m *Measurements, samples 
 		SavedToDelivered: m.SavedToDelivered.ComputePercentiles(), UploadAcknowledgement: m.UploadAcknowledgement.ComputePercentiles(),
 		FailoverAcknowledgement: m.FailoverAcknowledgement.ComputePercentiles(), DisplacedResume: m.DisplacedResume.ComputePercentiles(),
 		EncodedToDelivered: m.EncodedToDelivered.ComputePercentiles(), FailedRegionJoinAboveFloor: m.FailedRegionJoinAboveFloor.ComputePercentiles(),
+		KeyRequest: m.KeyRequest.ComputePercentiles(), FirstSave: m.FirstSave.ComputePercentiles(),
 		Lookup: m.Lookup.ComputePercentiles(), ReplicaFigures: computeReplicaFigures(scenario, run.ViewersPerReplica, samples),
 	}
 	for index, region := range scenario.Regions {

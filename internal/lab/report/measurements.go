@@ -41,6 +41,8 @@ type Measurements struct {
 	DisplacedResume Histogram
 	// Lookup is the response time of the requests of lookups events.
 	Lookup Histogram
+	// KeyRequest and FirstSave are the durations of a broadcaster's key request and of its first upload, also in the warm-up.
+	KeyRequest, FirstSave Histogram
 
 	SkippedSegmentCount           int64
 	SlowViewerSkippedSegmentCount int64
@@ -173,6 +175,7 @@ func (m *Measurements) listFields() (histograms []*Histogram, counters []*int64)
 	histograms = []*Histogram{
 		&m.RaidJoin, &m.BackgroundJoinInSurge, &m.BackgroundJoinQuiet, &m.SpilledJoinAboveFloor, &m.SavedToDelivered,
 		&m.UploadAcknowledgement, &m.FailoverAcknowledgement, &m.DisplacedResume, &m.Lookup, &m.EncodedToDelivered, &m.FailedRegionJoinAboveFloor,
+		&m.KeyRequest, &m.FirstSave,
 	}
 	counters = []*int64{
 		&m.JoinCount, &m.RefusedJoinCount, &m.RefusedRaidJoinCount, &m.SlowViewerJoinCount, &m.SlowViewerUnservedCount,

@@ -75,6 +75,8 @@ type Report struct {
 	FailoverAcknowledgement Percentiles `json:"failover_acknowledgement_ms,omitzero"`
 	DisplacedResume         Percentiles `json:"displaced_resume_ms,omitzero"`
 	Lookup                  Percentiles `json:"lookup_ms,omitzero"`
+	KeyRequest              Percentiles `json:"key_request_ms,omitzero"`
+	FirstSave               Percentiles `json:"first_save_ms,omitzero"`
 
 	CopyBytesPerDeliveredByte float64 `json:"copy_bytes_per_delivered_byte"`
 	// InterRegionCopyGbps is the mean rate of copies and saves between regions, at full segment size.

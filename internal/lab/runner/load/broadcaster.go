@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/client"
@@ -19,10 +20,11 @@ const (
 
 // broadcaster publishes one stream.
 type broadcaster struct {
-	worker  *worker
-	index   int
-	stream  *workload.Stream
-	fetcher *fetcher
+	worker      *worker
+	index       int
+	stream      *workload.Stream
+	fetcher     *fetcher
+	hasUploaded atomic.Bool
 	// transport records each upload in the history.
 	transport http.RoundTripper
 	attempts  attemptCounter
@@ -68,9 +70,10 @@ func (b *broadcaster) requestKey(ctx context.Context, transport http.RoundTrippe
 		w.meter.recordError("create admin client", err)
 		return "", false
 	}
-	for ; w.clock.SleepUntil(ctx, at); at = w.clock.GetElapsed() + keyRetryDelay {
+	for dueAt := at; w.clock.SleepUntil(ctx, at); at = w.clock.GetElapsed() + keyRetryDelay {
 		key, err := admin.RotateKey(ctx, b.stream.Name)
 		if err == nil {
+			w.meter.recordKeyRequest(w.clock.GetElapsed() - dueAt)
 			return key, true
 		}
 		w.meter.recordRetry("key", err)
@@ -134,7 +137,7 @@ func (b *broadcaster) recordSegment(rendition string, number uint64, completedAt
 func (b *broadcaster) recordOutcome(startedAt time.Duration, body linksim.BodySpec, wasRetried bool, err error) {
 	w := b.worker
 	now := w.clock.GetElapsed()
-	upload := measuredUpload{startedAt: startedAt, latency: now - startedAt, outageEvent: workload.None}
+	upload := measuredUpload{startedAt: startedAt, latency: now - startedAt, outageEvent: workload.None, isFirst: !b.hasUploaded.Swap(true)}
 	upload.transferTime = time.Duration(body.FullBytes) * 8 * time.Second / linksim.ReferenceRateBps
 	if wasRetried {
 		upload.outageEvent = findRecentOutage(w.scenario, min(now, startedAt+workload.SegmentDuration))

@@ -61,6 +61,8 @@ type measuredUpload struct {
 	transferTime time.Duration
 	// outageEvent is the index of the fault that forced a second attempt, or workload.None.
 	outageEvent int
+	// isFirst is true for a broadcaster's first upload.
+	isFirst bool
 }
 
 func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
@@ -224,6 +226,9 @@ func (m *meter) recordUpload(upload measuredUpload) {
 		m.load.UploadCount++
 	}
 	measurements := m.figures.Measurements
+	if upload.isFirst {
+		report.RecordLatency(upload.latency, &measurements.FirstSave)
+	}
 	switch {
 	case !m.isMeasured(upload.startedAt):
 	case upload.outageEvent != workload.None:
@@ -233,6 +238,12 @@ func (m *meter) recordUpload(upload measuredUpload) {
 	default:
 		measurements.UploadAcknowledgement.RecordDuration(upload.latency-upload.transferTime, 1)
 	}
+}
+
+func (m *meter) recordKeyRequest(latency time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	report.RecordLatency(latency, &m.figures.Measurements.KeyRequest)
 }
 
 func (m *meter) recordLookup(latency time.Duration) {

@@ -37,6 +37,7 @@ func (o *Outcome) FormatSummary() string {
 	}
 	printBreakdown("raid", details.RaidJoins)
 	printBreakdown("background", details.BackgroundJoins)
+	printLine("starts", "key %s; first save %s", formatPercentiles(o.Report.KeyRequest), formatPercentiles(o.Report.FirstSave))
 	printLine("uploads", "%s", formatPercentiles(o.Report.UploadAcknowledgement))
 	if o.Report.Lookup.Count > 0 {
 		printLine("lookups", "%s", formatPercentiles(o.Report.Lookup))
