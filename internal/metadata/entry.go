@@ -143,8 +143,6 @@ type EpochRange struct {
 	EndsOpen bool `json:"ends_open,omitempty"`
 	// HasRenditions is true if the entry at Last has renditions, so that some may not have closed its number.
 	HasRenditions bool `json:"has_renditions,omitempty"`
-	// IsResolvedLate is true if later entries were saved while such a range was unresolved. Those do not know its segments.
-	IsResolvedLate bool `json:"is_resolved_late,omitempty"`
 	// Unresolved is true if Epoch was closed without knowledge of its tail. Each position of the
 	// range may be saved or unused.
 	Unresolved bool `json:"unresolved,omitempty"`

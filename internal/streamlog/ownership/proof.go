@@ -32,14 +32,15 @@ func (d *failureDetector) publishProof(validAt time.Time) {
 	s := d.stream
 	d.provedAt = timing.GetLater(d.provedAt, validAt)
 	for index := range max(s.tail.Renditions.GetCount(), 1) {
-		d.publishRenditionProof(s.tail.GetRenditionTail(index), validAt)
+		d.publishRenditionProof(index, validAt)
 	}
 }
 
-// publishRenditionProof is publishProof for the rendition whose newest section is tail.
-func (d *failureDetector) publishRenditionProof(tail metadata.SegmentRecord, validAt time.Time) {
+// publishRenditionProof is publishProof for the rendition with index.
+func (d *failureDetector) publishRenditionProof(index int, validAt time.Time) {
 	s := d.stream
-	newestNumber, isKnown := findNewestWholeNumber(s.record, tail)
+	tail := s.tail.GetRenditionTail(index)
+	newestNumber, isKnown := findNewestWholeNumber(s.record, s.tail, index)
 	if !isKnown {
 		return
 	}
@@ -48,22 +49,30 @@ func (d *failureDetector) publishRenditionProof(tail metadata.SegmentRecord, val
 		RenditionRef: tail.RenditionRef,
 		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
 	}
-	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(tail.RenditionIndex)) {
+	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(index)) {
 		proof.OpenNumber, proof.OpenPartCount = tail.Number, tail.PartCount
 	}
 	s.node.effects.PublishProof(location, proof)
 }
 
-// findNewestWholeNumber returns the number of the newest closed segment of a log that ends with tail. If a jump precedes
-// an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber. If that range
-// has renditions, the record does not tell which of them have closed its last numbers.
-func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.SegmentRecord) (number uint64, isKnown bool) {
-	number = tail.GetWholeNumber()
+// findNewestWholeNumber returns the number of the newest closed segment in the rendition with index of a log that ends with tail.
+// If a jump precedes an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber.
+// The record does not tell which renditions have closed the last numbers of such a range.
+func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.SegmentRecord, index int) (number uint64, isKnown bool) {
+	number = tail.GetRenditionTail(index).GetWholeNumber()
 	for _, r := range record.Ranges {
 		if !r.Unresolved && !r.HasRenditions && r.GetLastWholeNumber() >= r.GetFirstNumber() {
 			number = max(number, r.GetLastWholeNumber())
 		}
 	}
-	isOmitted := func(r metadata.EpochRange) bool { return r.IsResolvedLate && r.GetLastNumber() > number }
-	return number, !mayHaveNewerSegment(record, number) && !slices.ContainsFunc(record.Ranges, isOmitted)
+	mayHaveClosedMore := func(r metadata.EpochRange) bool {
+		return r.HasRenditions && r.GetLastNumber() > number && r.Last < tail.GetPosition() && isDiscontinued(record, r)
+	}
+	return number, !mayHaveNewerSegment(record, number) && !slices.ContainsFunc(record.Ranges, mayHaveClosedMore)
+}
+
+// isDiscontinued reports whether the position after r, a range of record, is known to be unused.
+func isDiscontinued(record metadata.StreamRecord, r metadata.EpochRange) bool {
+	_, isContinued := record.FindRange(r.Last + 1)
+	return !isContinued && r.Last+1 < record.GetFirstPosition()
 }

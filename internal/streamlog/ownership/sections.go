@@ -80,10 +80,6 @@ func lacksTarget(last metadata.SegmentRecord, multiplex metadata.Multiplex, targ
 func (s *stream) isAbandoned(target Target) bool {
 	return slices.ContainsFunc(s.record.Ranges, func(r metadata.EpochRange) bool {
 		last := s.window.byPosition[r.Last]
-		if last == nil || last.Multiplex == nil || r.Unresolved || r.Last+1 >= s.record.GetFirstPosition() {
-			return false
-		}
-		_, isContinued := s.record.FindRange(r.Last + 1)
-		return !isContinued && lacksTarget(last.SegmentRecord, *last.Multiplex, target)
+		return r.HasRenditions && last != nil && isDiscontinued(s.record, r) && lacksTarget(last.SegmentRecord, *last.Multiplex, target)
 	})
 }

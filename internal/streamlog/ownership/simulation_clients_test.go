@@ -35,12 +35,18 @@ type broadcaster struct {
 	side []*server
 	// attempt identifies the request that the broadcaster waits for.
 	attempt int
+	// siblings, unless nil, upload the renditions of the same broadcasts. They include this broadcaster.
+	siblings  []*broadcaster
+	rendition string
 }
 
 func (sim *simulation) startBroadcaster(index int, isErratic bool) {
 	b := &broadcaster{sim: sim, name: string(rune('a' + index)), isErratic: isErratic, target: sim.drawServer()}
 	sim.broadcasters = append(sim.broadcasters, b)
 	b.scheduleUpload(sim.drawDuration(time.Second))
+	if sim.hasRenditions {
+		b.addRenditions()
+	}
 }
 
 func (b *broadcaster) drawDeviation(probability float64) bool {
@@ -61,15 +67,21 @@ func (b *broadcaster) scheduleUpload(delay time.Duration) {
 }
 
 func (b *broadcaster) startNewBroadcast() {
-	b.runCount, b.index, b.partIndex, b.hasDropped = b.runCount+1, 0, 0, false
+	runCount := b.runCount + 1
+	for _, uploader := range append([]*broadcaster{b}, b.siblings...) {
+		uploader.runCount, uploader.index, uploader.partIndex, uploader.hasDropped = runCount, 0, 0, false
+	}
 }
 
 func (b *broadcaster) sendUpload() {
 	sim := b.sim
-	switch {
-	case b.drawDeviation(0.02):
+	if b.siblings != nil && b.pausesRendition() {
+		return
+	}
+	switch isLeader := b.siblings == nil || b == b.siblings[0]; {
+	case isLeader && b.drawDeviation(0.02):
 		b.submitRequest(b.target, ownership.Request{End: true}, func(ownership.Outcome) {})
-	case b.drawDeviation(0.01):
+	case isLeader && b.drawDeviation(0.01):
 		b.startNewBroadcast()
 	case b.drawDeviation(0.05):
 		b.index, b.partIndex, b.hasDropped = b.index+1, 0, b.partIndex > 0 // Otherwise it forgets the header.
@@ -88,13 +100,13 @@ func (b *broadcaster) sendUpload() {
 	}
 	b.target = sim.drawServer() // The target after a timeout.
 	b.scheduleUpload(clientTimeout)
-	attempt := b.attempt
+	attempt, runCount := b.attempt, b.runCount
 	if sim.hasParts && (b.partIndex > 0 || b.index%7 != 6) {
 		b.submitParts(target)
 		return
 	}
 	b.submitUpload(target, b.index, b.variant, func(outcome ownership.Outcome) {
-		if b.attempt == attempt {
+		if b.attempt == attempt && (b.siblings == nil || b.runCount == runCount) {
 			b.handleOutcome(target, outcome)
 		}
 	})
@@ -122,10 +134,12 @@ func (b *broadcaster) getBroadcastID() string { return fmt.Sprintf("%s%d", b.nam
 
 func (b *broadcaster) submitUpload(target *server, index uint64, variant int, respond func(ownership.Outcome)) {
 	broadcastID := b.getBroadcastID()
-	upload := fmt.Sprintf("%s/%d", broadcastID, index)
-	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited
+	upload := b.describeUpload(index)
+	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), false
+	rendition, _ := b.getRendition()
+	b.sim.useRendition(rendition, func() { wasExposed = b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited })
 	request := ownership.Request{BroadcastID: broadcastID, Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
-	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+	checkOutcome := func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:
 		case outcome.Problem == nil:
@@ -136,12 +150,18 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 		case outcome.Problem.Type == api.ProblemBroadcastEnded, outcome.Problem.Type == api.ProblemIndexPassed:
 			b.sim.checkRejection(target, upload)
 		}
+	}
+	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+		b.sim.useRendition(rendition, func() { checkOutcome(outcome) })
 		respond(outcome)
 	})
 }
 
 func (b *broadcaster) submitRequest(target *server, request ownership.Request, respond func(ownership.Outcome)) {
 	request.Stream, request.BroadcastID, request.Respond = streamName, b.getBroadcastID(), respond
+	if rendition, _ := b.getRendition(); !request.End {
+		request.Renditions, request.Rendition = rendition.Renditions, rendition.GetRenditionName()
+	}
 	target.scheduleCall(b.sim.drawDuration(20*time.Millisecond), func(node *ownership.Node) {
 		request.Deadline = b.sim.now.Add(4 * time.Second)
 		node.SubmitRequest(b.sim.now, request)
@@ -150,6 +170,13 @@ func (b *broadcaster) submitRequest(target *server, request ownership.Request, r
 
 // startReader keeps asking all servers about the newest numbers and about random older ones.
 func (sim *simulation) startReader() {
+	for _, selector := range sim.listSelectors() {
+		sim.useSelector(selector, sim.readSegments)
+	}
+	sim.scheduleEvent(sim.drawDuration(time.Second), sim.startReader)
+}
+
+func (sim *simulation) readSegments() {
 	number := sim.newestNumber + uint64(sim.random.IntN(2))
 	if len(sim.exposures) > 0 && sim.drawChance(0.5) {
 		number = sim.exposures[sim.random.IntN(len(sim.exposures))].number
@@ -178,5 +205,4 @@ func (sim *simulation) startReader() {
 	if sim.hasParts {
 		sim.readParts()
 	}
-	sim.scheduleEvent(sim.drawDuration(time.Second), sim.startReader)
 }

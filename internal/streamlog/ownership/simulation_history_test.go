@@ -29,31 +29,49 @@ type content struct {
 	body   string
 }
 
-// history checks the promises against everything that clients could have observed.
-type history struct {
-	exposures           []*exposure
-	byNumber            map[uint64]*exposure
-	byUpload            map[string]uint64
-	rejectedUploads     map[string]bool
-	writers             map[content][]cluster.NodeID
-	startedWrite        content           // The latest write on any server.
-	acknowledgedNumbers map[string]uint64 // By body.
-	newestNumber        uint64
-	acknowledgedAt      time.Time             // The last acknowledgement of the newest number.
-	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
-	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
-	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
-	provedAt            time.Time
-	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
-	jumpedOwners map[uint64]metadata.Holder
+// selectorHistory is what the clients of one rendition could have observed.
+type selectorHistory struct {
+	selector        string
+	exposures       []*exposure
+	byNumber        map[uint64]*exposure
+	byUpload        map[string]uint64
+	rejectedUploads map[string]bool
+	newestNumber    uint64
+	acknowledgedAt  time.Time // The last acknowledgement of the newest number.
+	provedAt        time.Time
 	partHistory
 }
 
+func newSelectorHistory(selector string) *selectorHistory {
+	return &selectorHistory{
+		selector: selector, byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
+		partHistory: newPartHistory(),
+	}
+}
+
+// history checks the promises against everything that clients could have observed.
+type history struct {
+	// selectorHistory is that of the default rendition, except during useSelector.
+	*selectorHistory
+	renditionHistory
+	writers             map[content][]cluster.NodeID
+	startedWrite        content               // The latest write on any server.
+	acknowledgedNumbers map[string]uint64     // By body.
+	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
+	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
+	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
+	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
+	jumpedOwners map[uint64]metadata.Holder
+}
+
 func newHistory() history {
+	selected := newSelectorHistory("")
 	return history{
-		byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
+		selectorHistory: selected, renditionHistory: renditionHistory{
+			bySelector: map[string]*selectorHistory{"": selected}, facts: make(map[uint64]sharedFacts), uploadsByNumber: make(map[uint64]string),
+		},
 		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
-		jumpedOwners: make(map[uint64]metadata.Holder), partHistory: newPartHistory(),
+		jumpedOwners: make(map[uint64]metadata.Holder),
 	}
 }
 
@@ -79,6 +97,8 @@ func (sim *simulation) checkExposure(s *server, number uint64, body string) {
 	written := content{number, body}
 	if isPartBody(body) {
 		written = sim.checkWholeOfParts(s, number, body)
+	} else if part := sim.parts[partID{number, 0}]; part != nil {
+		sim.reportViolation("two contents: %s exposes number %d as %q after its part %q", s.member.ID, number, body, part.body)
 	}
 	if writers := sim.writers[written]; len(writers) < 2 {
 		sim.reportViolation("not saved twice: %s exposes number %d, which only %v have written", s.member.ID, number, writers)
@@ -171,7 +191,7 @@ func (sim *simulation) checkRecord(number uint64) {
 }
 
 func (s *server) lookUpSegment(number uint64) *logpb.ReadResponse {
-	return s.node.LookUpTarget(s.sim.now, streamName, ownership.Target{Number: number})
+	return s.node.LookUpTarget(s.sim.now, streamName, ownership.Target{Number: number, Rendition: s.sim.selector})
 }
 
 func (s *server) readBody(response *logpb.ReadResponse) (body string, isReadable bool) {
@@ -180,7 +200,9 @@ func (s *server) readBody(response *logpb.ReadResponse) (body string, isReadable
 		if !found {
 			return "", false
 		}
-		body += string(stored.Body)
+		if body += string(stored.Body[record.BodyOffset:][:record.GetBodySize()]); record.IsGap {
+			body = describeGap(record.Info)
+		}
 	}
 	return body, true
 }
@@ -210,14 +232,16 @@ func (sim *simulation) checkRecovery() {
 	// A server whose disk failed repeatedly waits for up to a minute before it tries again.
 	timeout, endedAt, endNumber := 2*recoveryTime, sim.now, sim.newestNumber
 	isSaving := func() bool {
-		return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
+		return sim.holdsForAllSelectors(func() bool {
+			return sim.newestNumber > endNumber+1 && sim.acknowledgedAt.After(endedAt) && sim.provedAt.After(sim.acknowledgedAt)
+		})
 	}
 	if !sim.waitForProgress(timeout, isSaving) {
 		sim.reportViolation("no progress: nothing was saved and proved within %v", timeout)
 	}
 	for deadline := sim.now.Add(recoveryTime); sim.violation == nil; sim.runFor(330 * time.Millisecond) {
-		unrepaired := sim.findUnrepaired()
-		if unrepaired == nil {
+		var unrepaired *exposure
+		if sim.holdsForAllSelectors(func() bool { unrepaired = sim.findUnrepaired(); return unrepaired == nil }) {
 			return
 		}
 		if sim.now.After(deadline) {

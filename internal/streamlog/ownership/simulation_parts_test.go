@@ -70,15 +70,18 @@ func listContents(entry segmentlog.Entry) (contents []content) {
 	if err := proto.Unmarshal(entry.Metadata, &header); err != nil {
 		panic(err)
 	}
-	record := logpb.DecodeSegment(header.Segment)
-	if record.PartCount == 0 || isReceipt(entry.Key) {
-		return []content{{record.Number, string(entry.Body)}}
+	if isReceipt(entry.Key) {
+		return nil
 	}
-	for _, part := range record.SplitBody(entry.Body, time.Time{}) {
-		contents = append(contents, content{record.Number, string(part.Body)})
-	}
-	if record.Open == nil {
-		contents = append(contents, content{record.Number, string(record.Digest[:])})
+	for _, section := range logpb.DecodeSegment(header.Segment).ListSections() {
+		for _, part := range section.SplitBody(entry.Body[section.BodyOffset:], time.Time{}) {
+			contents = append(contents, content{section.Number, string(part.Body)})
+		}
+		if section.IsGap {
+			contents = append(contents, content{section.Number, describeGap(section.Info)})
+		} else if section.PartCount > 0 && section.Open == nil {
+			contents = append(contents, content{section.Number, string(section.Digest[:])})
+		}
 	}
 	return contents
 }
@@ -138,7 +141,8 @@ func (sim *simulation) isInWindow(exposed *exposure) bool {
 }
 
 func (s *server) PublishPart(_ cluster.StreamLocation, saved *segment.Part) {
-	s.sim.checkPartExposure(s, partID{saved.Segment.Number, saved.Index}, string(saved.Body))
+	s.sim.useRendition(saved.Segment.RenditionRef, func() { s.sim.checkPartExposure(s, partID{saved.Segment.Number, saved.Index}, string(saved.Body)) })
+	s.sim.checkSharedFacts(saved.Segment, string(saved.Body))
 	s.sim.checkOrder(saved.Segment)
 }
 
@@ -148,7 +152,13 @@ func (sim *simulation) checkPublishedSums(saved *segment.Segment) {
 		saved.Size != len(saved.Body) || len(saved.Parts) != saved.PartCount || saved.Duration != time.Duration(saved.PartCount)*partDuration) {
 		sim.reportViolation("two contents: %+v does not describe %q", saved.Info, saved.Body)
 	}
-	if previous := sim.byNumber[saved.PreviousNumber]; previous != nil && isPartBody(previous.body) && !saved.Discontinuity {
+	previous := sim.byNumber[saved.PreviousNumber]
+	if previous == nil || saved.Discontinuity || saved.FollowsGap || saved.IsGap {
+		return
+	}
+	if strings.HasPrefix(previous.body, "gap") {
+		sim.reportViolation("unmarked gap: number %d continues %q", saved.Number, previous.body)
+	} else if isPartBody(previous.body) {
 		upload, _, _ := strings.Cut(previous.body, ":")
 		_, indexText, _ := strings.Cut(upload, "/")
 		if index, _ := strconv.ParseUint(indexText, 10, 64); strings.Count(previous.body, ";") != countParts(index) {
@@ -161,7 +171,7 @@ func (sim *simulation) checkPublishedSums(saved *segment.Segment) {
 func (sim *simulation) checkPartProof(s *server, proof segment.Proof) {
 	firstNumber := max(s.node.GetRecord(streamName).FirstNumber, proof.NewestNumber+1, sim.numberFloor+1)
 	for _, id := range sim.partIDs[max(len(sim.partIDs)-50, 0):] {
-		if id.number >= firstNumber && (id.number != proof.OpenNumber || id.index >= proof.OpenPartCount) && sim.parts[id].at.Before(proof.ValidAt) {
+		if (id.number >= firstNumber || id.number == proof.OpenNumber) && (id.number != proof.OpenNumber || id.index >= proof.OpenPartCount) && sim.parts[id].at.Before(proof.ValidAt) {
 			sim.reportViolation("false proof: %s states %+v after the exposure of part %v", s.member.ID, proof, id)
 		}
 	}
@@ -169,6 +179,7 @@ func (sim *simulation) checkPartProof(s *server, proof segment.Proof) {
 
 // readTarget returns the status of the answer of s, and the body if it is readable.
 func (s *server) readTarget(target ownership.Target) (response *logpb.ReadResponse, body string) {
+	target.Rendition = s.sim.selector
 	response = s.node.LookUpTarget(s.sim.now, streamName, target)
 	body, _ = s.readBody(response)
 	if body != "" && target.IsPart {
@@ -293,11 +304,13 @@ func (b *broadcaster) retryOldPart() {
 }
 
 func (b *broadcaster) submitPart(target *server, index uint64, part ownership.PartUpload, variant int, respond func(ownership.Outcome)) {
-	sim, upload := b.sim, partUploadID{fmt.Sprintf("%s/%d", b.getBroadcastID(), index), part.Index}
+	sim, upload := b.sim, partUploadID{b.describeUpload(index), part.Index}
 	body := fmt.Appendf(nil, "%s:%d.%d;", upload.upload, part.Index, variant)
-	_, wasExposed := sim.partsByUpload[upload]
+	rendition, _ := b.getRendition()
+	var wasExposed bool
+	sim.useRendition(rendition, func() { _, wasExposed = sim.partsByUpload[upload] })
 	request := ownership.Request{Index: index, Part: &part, Duration: partDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
-	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+	checkOutcome := func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:
 		case outcome.Problem == nil:
@@ -315,6 +328,9 @@ func (b *broadcaster) submitPart(target *server, index uint64, part ownership.Pa
 				sim.reportViolation("false rejection: %s rejects upload %v, which is part %v", target.member.ID, upload, id)
 			}
 		}
+	}
+	b.submitRequest(target, request, func(outcome ownership.Outcome) {
+		sim.useRendition(rendition, func() { checkOutcome(outcome) })
 		respond(outcome)
 	})
 }

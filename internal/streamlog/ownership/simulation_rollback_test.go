@@ -184,7 +184,9 @@ func runRollbackSchedule(seed uint64) *simulation {
 		sim.restoreStore()
 	}
 	sim.checkRecovery()
-	sim.checkEarlierGeneration()
+	for _, selector := range sim.listSelectors() {
+		sim.useSelector(selector, sim.checkEarlierGeneration)
+	}
 	return sim
 }
 

@@ -303,14 +303,21 @@ func (s *server) ReportEpoch(_ metadata.StreamRecord, reason ownership.Reason) {
 }
 
 func (s *server) PublishSegment(_ cluster.StreamLocation, saved *segment.Segment) {
-	s.sim.checkExposure(s, saved.Number, string(saved.Body))
+	body := string(saved.Body)
+	if saved.IsGap {
+		body = describeGap(saved.Info)
+	}
 	s.sim.checkOrder(saved.Info)
-	s.sim.checkPublishedSums(saved)
-	s.sim.maxSavedAtError = max(s.sim.maxSavedAtError, saved.SavedAt.Sub(s.sim.byNumber[saved.Number].at))
+	s.sim.checkSharedFacts(saved.Info, body)
+	s.sim.useRendition(saved.RenditionRef, func() {
+		s.sim.checkExposure(s, saved.Number, body)
+		s.sim.checkPublishedSums(saved)
+		s.sim.maxSavedAtError = max(s.sim.maxSavedAtError, saved.SavedAt.Sub(s.sim.byNumber[saved.Number].at))
+	})
 }
 
 func (s *server) PublishProof(_ cluster.StreamLocation, proof segment.Proof) {
-	s.sim.checkProof(s, proof)
+	s.sim.useRendition(proof.RenditionRef, func() { s.sim.checkProof(s, proof) })
 }
 
 func (s *server) WithdrawOrigin(string) {}

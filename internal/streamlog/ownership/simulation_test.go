@@ -70,11 +70,12 @@ type simulation struct {
 	history
 
 	// hasParts makes the broadcasters upload parts.
-	hasParts     bool
-	stopped      bool // The broadcasters have stopped.
-	trace        []string
-	reasonCounts map[ownership.Reason]int
-	violation    error
+	hasParts      bool
+	hasRenditions bool
+	stopped       bool // The broadcasters have stopped.
+	trace         []string
+	reasonCounts  map[ownership.Reason]int
+	violation     error
 	// sentBodyCount counts the segment bodies that servers have sent to each other.
 	sentBodyCount int
 }
@@ -83,7 +84,7 @@ func newSimulation(seed uint64, regionCount, serverCount int) *simulation {
 	start := time.Now() // Only differences of its monotonic reading matter.
 	sim := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), startedAt: start, now: start,
-		hasParts: seed&partsSeedBit != 0, history: newHistory(), reasonCounts: make(map[ownership.Reason]int),
+		hasParts: seed&partsSeedBit != 0, hasRenditions: seed&renditionsSeedBit != 0, history: newHistory(), reasonCounts: make(map[ownership.Reason]int),
 	}
 	sim.maxDelay = 100 * time.Millisecond
 	for index := range serverCount {

@@ -142,9 +142,7 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 				continue
 			}
 			if r.tail != nil {
-				resolved := current.EndAt(r.tail.SegmentRecord)
-				resolved.IsResolvedLate = resolved.HasRenditions && resolved.Last < record.Tail.GetPosition()
-				ranges, current = append(ranges, resolved), current.StartAfter(r.tail.SegmentRecord)
+				ranges, current = append(ranges, current.EndAt(r.tail.SegmentRecord)), current.StartAfter(r.tail.SegmentRecord)
 			}
 			current.Witnesses = slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness metadata.Holder) bool { return witness.ID == r.witness })
 			if len(current.Witnesses) == 0 {
