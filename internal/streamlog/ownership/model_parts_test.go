@@ -26,7 +26,10 @@ type partsModel struct {
 	exposed       []metadata.SegmentRecord
 	lostPositions []uint64
 	steps         string
+	hasRenditions bool
 }
+
+func newModelRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
 func (m *partsModel) buildStream(random *rand.Rand) *stream {
 	s := newStream(&Node{random: random}, "a")
@@ -63,7 +66,12 @@ func (m partsModel) listSuccessors(random *rand.Rand) (successors []partsModel) 
 			next.enterEpoch(s.coordinator.buildRecord(ReasonBroadcast, nil, metadata.Holder{}, metadata.Holder{}))
 		})
 	} else {
-		m.takeBroadcastSteps(takeStep)
+		if m.hasRenditions {
+			m.takeRenditionSteps(takeStep)
+		} else {
+			m.takeUploadSteps(takeStep)
+		}
+		m.takeEpochSteps(takeStep)
 	}
 	for _, r := range m.record.Ranges {
 		if entries := m.listEntries(r.Epoch, r.First); r.Unresolved {
@@ -79,7 +87,7 @@ func (m partsModel) listSuccessors(random *rand.Rand) (successors []partsModel) 
 	return successors
 }
 
-func (m *partsModel) takeBroadcastSteps(takeStep func(name string, apply func(next *partsModel, s *stream))) {
+func (m *partsModel) takeUploadSteps(takeStep func(name string, apply func(next *partsModel, s *stream))) {
 	for _, name := range []string{"part", "last part", "whole or short"} {
 		takeStep(name, func(next *partsModel, s *stream) {
 			id := s.getNextUploadID(&Request{BroadcastID: m.record.BroadcastID})
@@ -99,6 +107,9 @@ func (m *partsModel) takeBroadcastSteps(takeStep func(name string, apply func(ne
 			next.saveEntry(record)
 		})
 	}
+}
+
+func (m *partsModel) takeEpochSteps(takeStep func(name string, apply func(next *partsModel, s *stream))) {
 	takeStep("seal", func(next *partsModel, s *stream) {
 		next.enterEpoch(s.coordinator.buildRecord(ReasonFailover, nil, metadata.Holder{}, metadata.Holder{}))
 	})
@@ -167,11 +178,15 @@ func (m *partsModel) findViolation() string {
 }
 
 func TestModelOfPartsHasNoViolation(t *testing.T) {
-	random, stateCount := rand.New(rand.NewPCG(1, 1)), 0
+	visitModel(t, partsModel{}, (*partsModel).findViolation)
+}
+
+func visitModel(t *testing.T, initial partsModel, findViolation func(*partsModel) string) {
+	random, stateCount := newModelRandom(), 0
 	var visitState func(m partsModel, remainingCount int)
 	visitState = func(m partsModel, remainingCount int) {
-		if stateCount++; m.findViolation() != "" {
-			t.Fatalf("VIOLATION: model of parts: %s after%s", m.findViolation(), m.steps[1:])
+		if stateCount++; findViolation(&m) != "" {
+			t.Fatalf("VIOLATION: model of parts: %s after%s", findViolation(&m), m.steps[1:])
 		}
 		if remainingCount > 0 {
 			for _, next := range m.listSuccessors(random) {
@@ -179,6 +194,6 @@ func TestModelOfPartsHasNoViolation(t *testing.T) {
 			}
 		}
 	}
-	visitState(partsModel{}, 1+*modelStepCount)
+	visitState(initial, 1+*modelStepCount)
 	t.Logf("%d states", stateCount)
 }

@@ -24,6 +24,14 @@ type multiplexer struct {
 // startMultiplexedEntry starts an entry with first, unless that is nil, with the other queued uploads and with the overdue gaps.
 // With isEnding, every rendition counts as overdue. The entry must get a section.
 func (q *requestQueue) startMultiplexedEntry(first *queuedRequest, isEnding bool) {
+	q.stream.appender.startEntry(q.buildMultiplexedEntry(first, isEnding))
+	// A saved upload must not wait for its answer behind one that waits for the next entry.
+	slices.SortStableFunc(q.queued, func(a, b *queuedRequest) int {
+		return cmp.Compare(min(b.assigned.position, 1), min(a.assigned.position, 1))
+	})
+}
+
+func (q *requestQueue) buildMultiplexedEntry(first *queuedRequest, isEnding bool) (record metadata.SegmentRecord, body []byte) {
 	s := q.stream
 	m := newMultiplexer(s, first)
 	if len(m.record.Multiplex.Pending) > maxPendingCount {
@@ -36,12 +44,7 @@ func (q *requestQueue) startMultiplexedEntry(first *queuedRequest, isEnding bool
 		}
 	}
 	m.closeRenditions(func(index int) bool { return isEnding || s.isRenditionOverdue(*m.record.Multiplex, index) })
-
-	// A saved upload must not wait for its answer behind one that waits for the next entry.
-	slices.SortStableFunc(q.queued, func(a, b *queuedRequest) int {
-		return cmp.Compare(min(b.assigned.position, 1), min(a.assigned.position, 1))
-	})
-	s.appender.startEntry(m.finishEntry(), joinBodies(m.bodies))
+	return m.finishEntry(), joinBodies(m.bodies)
 }
 
 func newMultiplexer(s *stream, first *queuedRequest) *multiplexer {

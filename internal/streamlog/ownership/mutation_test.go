@@ -86,6 +86,18 @@ func listMutations() []mutation {
 		{"model: raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", modelViolation},
 		{"model: name the newest segment of a resolved range", "proof.go", "number = max(number, r.GetLastWholeNumber())", "", modelViolation},
 		{"model: take down all positions", "takedown.go", "max(record.Ceiling+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
+		{"abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", anySafetyViolation},
+		{"continue the pending numbers after a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1", "s.tail.Epoch != s.record.Epoch", "unmarked gap|no progress"},
+		{"give each rendition the index of its number", "multiplexer.go", "case request.Index > next.Index:", "case false:", "unaligned renditions"},
+		{"batch only the parts of one rendition", "parts.go", "request.Rendition == record.GetRenditionName() && ", "", "unaligned renditions|two contents"},
+		{"mark the successor of a gap", "multiplexer.go", "hasLostContent || previous.IsGap || previous.IsClosedShort()", "false", "unmarked gap"},
+		{"match a retry in its own rendition", "requests.go", "w.sections.listSections(number, request.Rendition)", `w.sections.listSections(number, "")`, "false rejection"},
+		{"await a saved part of no pending number", "sections.go", "target.PartIndex < tail.PartCount", "false", "false absence|early expiry"},
+		{"abandon no number that a later range may close", "sections.go", " && isDiscontinued(s.record, r)", "", "false absence|early expiry"},
+		{"model: abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", modelViolation},
+		{"model: prove no rendition below a discontinued range", "proof.go", " && !slices.ContainsFunc(record.Ranges, mayHaveClosedMore)",
+			" && !slices.ContainsFunc(record.Ranges[:0], mayHaveClosedMore)", modelViolation},
+		{"model: take no newest segment from a range with renditions", "proof.go", "!r.Unresolved && !r.HasRenditions", "!r.Unresolved", modelViolation},
 		{"name the open parts in a proof", "proof.go", "tail.Number, tail.PartCount", "tail.Number, tail.PartCount-1", "false proof"},
 	}
 }

@@ -31,21 +31,22 @@ type content struct {
 
 // selectorHistory is what the clients of one rendition could have observed.
 type selectorHistory struct {
-	selector        string
-	exposures       []*exposure
-	byNumber        map[uint64]*exposure
-	byUpload        map[string]uint64
-	rejectedUploads map[string]bool
-	newestNumber    uint64
-	acknowledgedAt  time.Time // The last acknowledgement of the newest number.
-	provedAt        time.Time
+	selector         string
+	exposures        []*exposure
+	byNumber         map[uint64]*exposure
+	byUpload         map[string]uint64
+	closingPositions map[uint64]uint64 // By number.
+	rejectedUploads  map[string]bool
+	newestNumber     uint64
+	acknowledgedAt   time.Time // The last acknowledgement of the newest number.
+	provedAt         time.Time
 	partHistory
 }
 
 func newSelectorHistory(selector string) *selectorHistory {
 	return &selectorHistory{
 		selector: selector, byNumber: make(map[uint64]*exposure), byUpload: make(map[string]uint64), rejectedUploads: make(map[string]bool),
-		partHistory: newPartHistory(),
+		closingPositions: make(map[uint64]uint64), partHistory: newPartHistory(),
 	}
 }
 
@@ -55,6 +56,7 @@ type history struct {
 	*selectorHistory
 	renditionHistory
 	writers             map[content][]cluster.NodeID
+	positions           map[content]uint64    // The highest that has been written with the content.
 	startedWrite        content               // The latest write on any server.
 	acknowledgedNumbers map[string]uint64     // By body.
 	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
@@ -70,13 +72,14 @@ func newHistory() history {
 		selectorHistory: selected, renditionHistory: renditionHistory{
 			bySelector: map[string]*selectorHistory{"": selected}, facts: make(map[uint64]sharedFacts), uploadsByNumber: make(map[uint64]string),
 		},
-		writers: make(map[content][]cluster.NodeID), acknowledgedNumbers: make(map[string]uint64),
+		writers: make(map[content][]cluster.NodeID), positions: make(map[content]uint64), acknowledgedNumbers: make(map[string]uint64),
 		jumpedOwners: make(map[uint64]metadata.Holder),
 	}
 }
 
 func (h *history) recordWrite(s *server, entry segmentlog.Entry) {
 	for _, key := range listContents(entry) {
+		h.positions[key] = max(h.positions[key], entry.Number)
 		if !slices.Contains(h.writers[key], s.member.ID) {
 			h.writers[key] = append(h.writers[key], s.member.ID)
 		}
@@ -100,6 +103,7 @@ func (sim *simulation) checkExposure(s *server, number uint64, body string) {
 	} else if part := sim.parts[partID{number, 0}]; part != nil {
 		sim.reportViolation("two contents: %s exposes number %d as %q after its part %q", s.member.ID, number, body, part.body)
 	}
+	sim.closingPositions[number] = sim.positions[written]
 	if writers := sim.writers[written]; len(writers) < 2 {
 		sim.reportViolation("not saved twice: %s exposes number %d, which only %v have written", s.member.ID, number, writers)
 	}
@@ -162,6 +166,9 @@ func (sim *simulation) checkProof(s *server, proof segment.Proof) {
 // mayBeLost reports whether number is in a closed epoch whose tail the cluster cannot know.
 func (sim *simulation) mayBeLost(number uint64) bool {
 	mayClose := func(r metadata.EpochRange) bool {
+		if position := sim.closingPositions[number]; sim.hasRenditions { // A rendition may close a number after a later one has begun.
+			return r.First <= position && position <= r.Last
+		}
 		return r.GetFirstNumber() <= number && (number < r.GetLastNumber() || number == r.GetLastNumber() && !r.EndsOpen)
 	}
 	found, isUnresolved := slices.ContainsFunc(sim.record.Ranges, mayClose), slices.ContainsFunc(sim.unresolvedRanges, mayClose)
