@@ -3,10 +3,8 @@ package e2e
 import (
 	"flag"
 	"fmt"
-	"io"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,32 +27,6 @@ const frameMeterScript = `window.firstFrames = [];
 addEventListener("loadstart", ({target}) => target.requestVideoFrameCallback(() => firstFrames.push(Date.now())), true);
 for (const type of ["loadstart", "loadedmetadata", "seeking", "seeked", "loadeddata", "playing", "waiting"]) addEventListener(type, () => performance.mark(type), true);`
 
-// relayConnections connects each connection of listener to one from dial, until the test ends.
-func relayConnections(t *testing.T, listener net.Listener, dial func() (net.Conn, error)) {
-	t.Cleanup(func() { _ = listener.Close() })
-	copyAndClose := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source)
-		_ = destination.Close()
-	}
-	go func() {
-		for {
-			accepted, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go func() {
-				dialed, err := dial()
-				if err != nil {
-					_ = accepted.Close()
-					return
-				}
-				go copyAndClose(dialed, accepted)
-				copyAndClose(accepted, dialed)
-			}()
-		}
-	}()
-}
-
 // emulateClientLink returns the option that puts a browser behind one link of 50 ms and 100 Mbit/s,
 // with handshakes and slow start.
 func emulateClientLink(t *testing.T, c *testcluster.Cluster) chromedp.ExecAllocatorOption {
@@ -66,24 +38,9 @@ func emulateClientLink(t *testing.T, c *testcluster.Cluster) chromedp.ExecAlloca
 	if err != nil {
 		t.Fatal(err)
 	}
-	var rules []string
-	for _, id := range c.ListIDs("server", "directory") {
-		address := strings.TrimPrefix(c.GetNode(id).URL, "http://")
-		nodeListener, err := emulator.Listen("127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		relayConnections(t, nodeListener, func() (net.Conn, error) { return net.Dial("tcp", address) })
-		browserListener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		relayConnections(t, browserListener, func() (net.Conn, error) {
-			return emulator.DialAs(t.Context(), linksim.Endpoint{Kind: linksim.KindClient, RateBps: linksim.ReferenceRateBps}, nodeListener.Addr().String())
-		})
-		rules = append(rules, fmt.Sprintf("MAP %s %s", address, browserListener.Addr()))
-	}
-	return chromedp.Flag("host-resolver-rules", strings.Join(rules, ","))
+	return routeBrowser(t, listNodeAddresses(c), func() (net.Listener, error) { return emulator.Listen("127.0.0.1:0") }, func(address string) (net.Conn, error) {
+		return emulator.DialAs(t.Context(), linksim.Endpoint{Kind: linksim.KindClient, RateBps: linksim.ReferenceRateBps}, address)
+	})
 }
 
 // waitForFirstFrame returns the time from start to the first frame of the next source.

@@ -19,12 +19,17 @@ const (
 	clockHeight, clockFrameRate  = 180, 30
 )
 
-// clockReaderScript records the age of the clock in each displayed frame.
+// clockReaderScript records the age of the clock in each displayed frame, each interval of over 200 ms without a frame, and
+// each underrun of the buffer.
 var clockReaderScript = fmt.Sprintf(`{
   const video = document.querySelector("video"), bitCount = %d, context = new OffscreenCanvas(bitCount, 1).getContext("2d", {willReadFrequently: true});
-  window.clockAges = [];
+  let displayedAt;
+  Object.assign(window, {clockAges: [], freezes: [], stallCount: 0});
+  video.addEventListener("waiting", () => stallCount += video.seeking ? 0 : 1);
   context.imageSmoothingEnabled = false;
   video.requestVideoFrameCallback(function readClock(_, {expectedDisplayTime}) {
+    if (expectedDisplayTime - displayedAt > 200) freezes.push(Math.round(expectedDisplayTime - displayedAt));
+    displayedAt = expectedDisplayTime;
     context.drawImage(video, 0, 0, bitCount, 1);
     const {data} = context.getImageData(0, 0, bitCount, 1);
     let clock = 0;
@@ -35,11 +40,17 @@ var clockReaderScript = fmt.Sprintf(`{
 }`, clockBitCount)
 
 // startClockEncoder publishes a picture of the clock, with silence, over RTMP. It returns the function that stops it.
-func startClockEncoder(t *testing.T, target string, keyframeInterval time.Duration) (stop func()) {
+func startClockEncoder(t *testing.T, target string, keyframeInterval time.Duration, options ...string) (stop func()) {
+	t.Helper()
+	return startClockOutput(t, keyframeInterval, strings.Join(options, " ")+" -flush_packets 1 -f flv "+target)
+}
+
+// startClockOutput is startClockEncoder for any output options of ffmpeg.
+func startClockOutput(t *testing.T, keyframeInterval time.Duration, outputOptions string) (stop func()) {
 	t.Helper()
 	arguments := fmt.Sprintf("-v error -probesize 32 -analyzeduration 0 -f rawvideo -pix_fmt gray -s %dx%d -r %d -i - -f lavfi -i anullsrc=r=48000 -shortest "+
-		"-c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -sc_threshold 0 -g %d -c:a aac -flush_packets 1 -f flv %s",
-		clockBitCount*clockBarWidth, clockHeight, clockFrameRate, keyframeInterval*clockFrameRate/time.Second, target)
+		"-c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -sc_threshold 0 -g %d -c:a aac %s",
+		clockBitCount*clockBarWidth, clockHeight, clockFrameRate, keyframeInterval*clockFrameRate/time.Second, outputOptions)
 	command := exec.CommandContext(t.Context(), mediatest.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...)
 	frames, err := command.StdinPipe()
 	requireNoError(t, err)
@@ -72,4 +83,10 @@ func (p browserPlayer) takeClockAges() (ages []time.Duration) {
 	}
 	slices.Sort(ages)
 	return ages
+}
+
+// takeInterruptions returns the freezes in milliseconds and the count of underruns since the last call. It requires clockReaderScript.
+func (p browserPlayer) takeInterruptions() (freezes []int, stallCount int) {
+	return runInWindow(p.browserWindow, chromedp.Evaluate[[]int]("freezes.splice(0)")),
+		runInWindow(p.browserWindow, chromedp.Evaluate[int]("[stallCount, stallCount = 0][0]"))
 }
