@@ -50,7 +50,7 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		entryURL := (&url.URL{Path: "/hls/" + stream + "/index.m3u8", RawQuery: request.URL.RawQuery}).String()
+		entryURL := (&url.URL{Path: "/hls/" + stream + "/low-latency.m3u8", RawQuery: request.URL.RawQuery}).String()
 		if self.Role == cluster.RoleDirectory {
 			entryURL = resolveEntry(mux, request, entryURL)
 		}

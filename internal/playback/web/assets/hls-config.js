@@ -7,6 +7,7 @@ import { BODY_TIMEOUT_MS, PLAYLIST_TIMEOUT_MS, SEGMENT_TIMEOUT_MS } from "./sess
 
 /** The length of a live playlist. */
 const RECENT_SEGMENT_COUNT = 15;
+const PART_MARGIN_SECONDS = 0.3;
 const MIN_SEGMENT_SECONDS = 2;
 /** The length of the window. */
 const WINDOW_SECONDS = 300;
@@ -84,7 +85,7 @@ function buildLoaderClass(downloads) {
       const download = downloads.get(context.url);
       if (!download) {
         // A standard blocking reload can be silent for three target durations, which would hide a server that hangs.
-        super.load({ ...context, url: context.url.replace(/([?&])_HLS_msn=/, "$1poll_msn=") }, config, callbacks);
+        super.load({ ...context, url: context.url.includes("part_target=") ? context.url : context.url.replace(/([?&])_HLS_msn=/, "$1poll_msn=") }, config, callbacks);
         return;
       }
       downloads.delete(context.url);
@@ -122,6 +123,9 @@ function buildLoaderClass(downloads) {
 export function buildLatencyConfig(isLive, details) {
   if (!isLive) {
     return { liveSyncDuration: WINDOW_SECONDS, liveMaxLatencyDuration: Infinity, maxLiveSyncPlaybackRate: 1 };
+  }
+  if (details?.partTarget) {
+    return { liveSyncDuration: details.partTarget + PART_MARGIN_SECONDS, liveMaxLatencyDuration: details.partTarget + 2, maxLiveSyncPlaybackRate: 1.25 };
   }
   const recentSeconds = details?.fragments.slice(-RECENT_SEGMENT_COUNT).map(({ duration }) => Math.round(duration)) ?? [];
   const segmentSeconds = Math.max(MIN_SEGMENT_SECONDS, ...recentSeconds);

@@ -158,7 +158,7 @@ export class Player {
     if (stream !== this.stream) {
       query.delete("signature");
     }
-    return `${this.#origin}/hls/${encodeURIComponent(stream)}/${isLive ? "index" : "rewind"}.m3u8?${query}`;
+    return `${this.#origin}/hls/${encodeURIComponent(stream)}/${isLive ? "low-latency" : "rewind"}.m3u8?${query}`;
   }
 
   /** @param {Promise<Session>} pendingSession */
@@ -461,7 +461,7 @@ export class Player {
     }
     if (details && !this.isLive && this.#video.currentTime < details.fragmentStart) {
       const hasGapAhead = (this.#hls?.mainForwardBufferInfo?.end ?? Infinity) < details.fragmentStart - TOLERANCE_SECONDS;
-      if (this.#hls?.url?.includes("/index.m3u8") || (hasGapAhead && !this.#video.paused)) {
+      if (this.#hls?.url?.includes("/low-latency.m3u8") || (hasGapAhead && !this.#video.paused)) {
         this.rewindBy(0); // A new rewind session lists the position, or reports that it has expired.
       }
     }

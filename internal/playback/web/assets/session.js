@@ -93,7 +93,7 @@ export async function openSession(entryUrl, position, playedNumber) {
   const startTag = entryUrl.includes("/rewind.m3u8") ? "#EXT-X-START:TIME-OFFSET=0\n" : "";
   const variantUrl = (await readPlaylist(entryUrl, await fetchEntry(entryUrl), startTag)).match(/^[^#\n].*/m)?.[0] ?? "";
   // A live session starts with three segments, so the request for the second need not wait for the playlist. A server ignores the extension.
-  const firstNumber = position || playedNumber ? 0 : Number(variantUrl.split("?")[0].split("/").at(-3));
+  const firstNumber = position || playedNumber || variantUrl.includes("part_target=") ? 0 : Number(variantUrl.split("?")[0].split("/").at(-3));
   const earlyController = new AbortController();
   const earlyResponse = firstNumber ? fetchResponse(new URL(`${firstNumber + 1}.ts`, variantUrl).href, SEGMENT_TIMEOUT_MS, earlyController) : undefined;
   earlyResponse?.catch(() => {}); // The loader repeats a failed request.
