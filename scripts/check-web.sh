@@ -4,7 +4,7 @@
 set -eu
 cd "$(dirname "$0")/../internal/playback/web"
 npm ci --ignore-scripts --no-audit --no-fund
-for file in LICENSE dist/hls.min.js; do
+for file in LICENSE dist/hls.min.js dist/hls.worker.js; do
   copy="../../../third_party/hlsjs/$(basename "$file")"
   if [ "${1:-}" = --update ]; then
     cp "node_modules/hls.js/$file" "$copy"

@@ -1,7 +1,6 @@
-// The watch page loads hls.min.js as a classic script, which defines this global.
-declare const Hls: typeof import("hls.js").default;
-
 interface Window {
-  /** The join that the page's inline script has started. */
-  initialSession: Promise<import("./assets/session.js").Session>;
+  /** What the page's inline script has started. */
+  initialJoin: { worker: Worker; request: import("./assets/request.js").PendingRequest };
+  /** An iPhone has this instead of MediaSource. */
+  ManagedMediaSource: typeof MediaSource;
 }

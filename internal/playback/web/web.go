@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
@@ -23,15 +24,13 @@ const maxFallbackCount = 6
 
 // policyFormat allows requests to any host, because media comes from any server. Its arguments are
 // the digests of the inline script and style.
-const policyFormat = "default-src 'none'; script-src 'self' 'sha256-%s'; style-src 'sha256-%s'; img-src data:; connect-src *; media-src blob:"
+const policyFormat = "default-src 'none'; script-src 'self' 'sha256-%s'; style-src 'sha256-%s'; worker-src 'self'; img-src data:; connect-src *; media-src blob:"
 
-// joinStatement follows sessionScript in the page. A join at another node needs a second connection to it.
-const joinStatement = `const entryUrl = document.getElementById("entry").href;
-window.initialSession = openSession(entryUrl);
-if (new URL(entryUrl).origin !== location.origin) probeNode(entryUrl).catch(() => {});`
+// joinQuery is JOIN_PARAMETERS of assets/live-source.js.
+const joinQuery = "parts=1&offset=0&max_stale=2.5&"
 
-//go:embed assets/session.js
-var sessionScript string
+//go:embed assets/join.js
+var joinScript string
 
 //go:embed assets/watch.css
 var watchStyle string
@@ -42,7 +41,6 @@ var files embed.FS
 // RegisterRoutes adds /watch/{stream} and /assets/ to the mux of the node self.
 func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterSource) {
 	page := template.Must(template.ParseFS(files, "watch.html"))
-	joinScript := sessionScript + joinStatement
 	contentSecurityPolicy := fmt.Sprintf(policyFormat, computeDigest(joinScript), computeDigest(watchStyle))
 	servePage := func(writer http.ResponseWriter, request *http.Request) {
 		stream, err := api.GetStreamName(request)
@@ -50,7 +48,7 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		entryURL := (&url.URL{Path: "/hls/" + stream + "/low-latency.m3u8", RawQuery: request.URL.RawQuery}).String()
+		entryURL := (&url.URL{Path: "/v1/streams/" + stream + "/live", RawQuery: joinQuery + request.URL.RawQuery}).String()
 		if self.Role == cluster.RoleDirectory {
 			entryURL = resolveEntry(mux, request, entryURL)
 		}
@@ -62,6 +60,7 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 		_ = page.Execute(writer, map[string]any{ // An error means that the browser has left.
 			"Stream": stream, "FallbackURLs": strings.Join(listFallbackURLs(self, roster.GetRoster()), " "),
 			"EntryURL": entryURL, "JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
+			"UnixMilliseconds": time.Now().UnixMilli(),
 		})
 	}
 	mux.HandleFunc("GET /watch/{stream}", access.ClassPublic, servePage)

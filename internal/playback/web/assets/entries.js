@@ -1,6 +1,6 @@
 // Chooses the node for a join that follows a failure.
 
-import { PLAYLIST_TIMEOUT_MS } from "./session.js";
+import { SILENCE_TIMEOUT_MS } from "./request.js";
 
 const ENTRY_LIST_TTL_MS = 30_000;
 
@@ -37,7 +37,7 @@ export class EntrySelector {
   async #fetchList(region) {
     const [origin, ...otherOrigins] = this.#listOrigins;
     try {
-      const response = await fetch(`${origin}/v1/entry?${new URLSearchParams({ region })}`, { signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
+      const response = await fetch(`${origin}/v1/entry?${new URLSearchParams({ region })}`, { signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) });
       this.#servers = [...(await response.json()).servers];
       this.#expiresAt = performance.now() + ENTRY_LIST_TTL_MS;
     } catch {

@@ -1,9 +1,12 @@
 // Connects the controls of the watch page to a Player.
 
 import { EntrySelector } from "./entries.js";
-import { Player } from "./player.js";
+import { Player, SLOW_LINK_STATUS } from "./player.js";
+import { Session } from "./session.js";
+import { MediaSourceClass } from "./transmuxer.js";
 
 const REWIND_STEP_SECONDS = 30;
+const CLIP_DURATION_MS = 30_000;
 const REFRESH_INTERVAL_MS = 250;
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
@@ -11,6 +14,9 @@ const statusLine = /** @type {HTMLElement} */ (document.getElementById("status")
 const detailsLine = /** @type {HTMLElement} */ (document.getElementById("details"));
 const rewindButton = /** @type {HTMLButtonElement} */ (document.getElementById("rewind"));
 const liveButton = /** @type {HTMLButtonElement} */ (document.getElementById("live"));
+const clipButton = /** @type {HTMLButtonElement} */ (document.getElementById("clip"));
+const clipLink = /** @type {HTMLAnchorElement} */ (document.getElementById("clip-link"));
+const qualityMenu = /** @type {HTMLSelectElement} */ (document.getElementById("quality"));
 const heading = /** @type {HTMLElement} */ (document.querySelector("h1"));
 const noticeLine = /** @type {HTMLElement} */ (document.getElementById("notice"));
 
@@ -28,42 +34,71 @@ function setText(element, text) {
 }
 
 /** @param {Player} player */
-function formatNotice({ raid, server, hasAudio, hasExpiredPosition }) {
+function formatNotice(player) {
+  const { raid } = player.session;
   if (raid.target) {
     const seconds = Math.max(Math.ceil((raid.switchAt - performance.now()) / 1000), 0);
-    return raid.isRefused ? `The raid's target ${raid.target} has not admitted you` : `Switching to ${raid.target} in ${seconds} s`;
+    return raid.isRefused() ? `The raid's target ${raid.target} has not admitted you` : `Switching to ${raid.target} in ${seconds} s`;
   }
-  if (hasExpiredPosition) {
+  if (player.hasExpiredPosition()) {
     return "That position is no longer stored, so playback continues with the oldest video";
   }
-  return server && !hasAudio ? "No sound: the stream has no audio that this browser can play" : "";
+  if (player.renditions.isLinkTooSlow()) {
+    return `${SLOW_LINK_STATUS}. ${player.renditions.choice ? "Choose a lower quality" : "The broadcaster sends no lower quality"}`;
+  }
+  return player.hasAudio() ? "" : "No sound: the stream has no audio that this browser can play";
+}
+
+/** @param {Player} player */
+function renderQualityMenu({ renditions: { list, current, choice } }) {
+  const names = ["", ...list.map(({ name }) => name)];
+  if (String(names) !== String([...qualityMenu.options].map(({ value }) => value))) {
+    qualityMenu.replaceChildren(...names.map((name) => new Option(name, name, false, name === choice)));
+  }
+  setText(qualityMenu.options[0], choice ? "Automatic" : `Automatic (${current})`);
+  qualityMenu.hidden = list.length < 2;
 }
 
 /** @param {Player} player */
 function renderState(player) {
-  if (heading.textContent !== player.stream) {
-    heading.textContent = player.stream;
-    document.title = `${player.stream} · Bitlark`;
-    video.ariaLabel = `Stream ${player.stream}`;
-    history.replaceState(null, "", Object.assign(new URL(location.href), { pathname: `/watch/${player.stream}`, search: String(player.query) }));
+  const { session } = player;
+  const url = Object.assign(new URL(location.href), { pathname: `/watch/${session.stream}`, search: String(session.query) });
+  if (url.href !== location.href) {
+    history.replaceState(null, "", url);
+    heading.textContent = session.stream;
+    document.title = `${session.stream} · Bitlark`;
+    video.ariaLabel = `Stream ${session.stream}`;
   }
   const status = player.getStatus();
   setText(statusLine, status);
   setText(noticeLine, formatNotice(player));
   statusLine.dataset.playing = String(status === "Live" || status === "Rewound");
-  detailsLine.textContent = player.server && `Server ${player.server} · ${player.getLatency().toFixed(0)} s behind the newest segment`;
-  rewindButton.disabled = !player.hasPosition();
+  detailsLine.textContent = session.server && `Server ${session.server} · ${player.getLatency().toFixed(1)} s behind live`;
+  rewindButton.disabled = !player.getPosition();
+  clipButton.disabled = Number.isNaN(player.getProgramTime());
   liveButton.disabled = player.isLive;
+  renderQualityMenu(player);
 }
 
-if (Hls.isSupported()) {
-  const player = new Player(video, stream, new EntrySelector([location.origin, ...fallbacks.split(" ").filter(Boolean)]), window.initialSession);
+/** @param {Player} player */
+function showClipLink(player) {
+  const [{ session }, endTime] = [player, player.getProgramTime()];
+  const [start, end] = [endTime - CLIP_DURATION_MS, endTime].map((time) => new Date(time).toISOString());
+  clipLink.href = session.buildUrl(`/hls/${session.stream}/clip.m3u8`, { start, end, token: "", region: "", rendition: player.renditions.choice }).href;
+  clipLink.textContent = `Clip up to ${new Date(endTime).toLocaleTimeString()}, stored for about 4 minutes`;
+}
+
+if (MediaSourceClass) {
+  const session = new Session(stream, new EntrySelector([location.origin, ...fallbacks.split(" ").filter(Boolean)]));
+  const player = new Player(video, session, window.initialJoin);
   rewindButton.addEventListener("click", () => player.rewindBy(REWIND_STEP_SECONDS));
   liveButton.addEventListener("click", () => {
     player.seekToLive();
     video.focus(); // The button is about to be disabled.
   });
-  // The video's own timeline covers only its session, and not the window.
+  clipButton.addEventListener("click", () => showClipLink(player));
+  qualityMenu.addEventListener("change", () => (player.renditions.choice = qualityMenu.value));
+  // The video's own timeline covers only what this page has played, and not the window.
   video.addEventListener("keydown", (event) => {
     if (event.key === "Home") {
       event.preventDefault();
@@ -73,9 +108,15 @@ if (Hls.isSupported()) {
       player.seekToLive();
     }
   }, { capture: true });
+  addEventListener("message", ({ source, data }) => {
+    if (source === window.parent && data?.type === "bitlark-signature" && typeof data.signature === "string") {
+      player.renewSignature(data.signature);
+    }
+  });
   addEventListener("pagehide", () => player.leaveStream());
-  addEventListener("pageshow", (event) => event.persisted && player.joinStream());
+  addEventListener("pageshow", (event) => event.persisted && player.resumeStream());
   setInterval(() => renderState(player), REFRESH_INTERVAL_MS);
 } else {
+  window.initialJoin.request.controller.abort();
   statusLine.textContent = `This browser has no Media Source Extensions. Open ${location.origin}/hls/${stream}/index.m3u8${location.search} in an HLS player.`;
 }
