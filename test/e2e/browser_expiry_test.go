@@ -36,17 +36,20 @@ func TestWatchPageContinuesWithTheOldestVideoAfterItsPositionExpires(t *testing.
 	}
 
 	pages["play"].runScript(`void document.querySelector("video").play()`)
-	// The playlist of this join slides past its start before hls.js requests a segment.
+	// The playlist of this join slides past its start before the page requests a segment.
 	pages["rewind"].runScript(`{
-		const attachMedia = Hls.prototype.attachMedia;
-		Hls.prototype.attachMedia = function (video) {
-			window.heldPlayer = this;
-			this.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => details.fragmentStart > 0 && !this.media && attachMedia.call(this, video));
+		const sendRequest = window.fetch;
+		window.fetch = async (url, options) => {
+			if (String(url).endsWith(".ts") && !window.releaseRequest) {
+				await new Promise((resolve) => window.releaseRequest = resolve);
+			}
+			return sendRequest(url, options);
 		};
 		document.querySelector("#rewind").click();
 	}`)
-	runInWindow(pages["rewind"].browserWindow, chromedp.Poll[bool](`Boolean(window.heldPlayer?.latestLevelDetails)`))
+	runInWindow(pages["rewind"].browserWindow, chromedp.Poll[bool](`Boolean(window.releaseRequest)`))
 	continueBroadcast(segments[200:202], 2)
+	pages["rewind"].runScript("releaseRequest()")
 	pages["rewind"].waitForText("#status", "Paused")
 	for action, page := range pages {
 		t.Run(action, func(t *testing.T) {
@@ -58,7 +61,6 @@ func TestWatchPageContinuesWithTheOldestVideoAfterItsPositionExpires(t *testing.
 	waitForPlayback(t, "oldest video", map[string]videoPlayer{"watch page": pages["play"]}, 4*time.Second)
 }
 
-// The last frames of a segment can lie after the end that hls.js assumes for it. Here that end is 0.5 s early.
 func TestWatchPageDoesNotSeekBackFromTheEndOfThePlaylist(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
@@ -73,22 +75,15 @@ func TestWatchPageDoesNotSeekBackFromTheEndOfThePlaylist(t *testing.T) {
 			page.runScript(`void document.querySelector("video").play()`)
 			page.waitForText("#status", "Waiting for the broadcaster")
 		}
+		position := runInWindow(page.browserWindow, chromedp.Evaluate[float64](`document.querySelector("video").currentTime`))
 		page.runScript(`{
-			const video = document.querySelector("video"), trigger = Hls.prototype.trigger;
-			window.seekDistances = [];
-			Hls.prototype.trigger = function (event, data) {
-				const result = trigger.call(this, event, data);
-				if (event === Hls.Events.LEVEL_UPDATED) {
-					const last = data.details.fragments.at(-1), position = video.currentTime;
-					last.duration = position - 0.5 - last.start;
-					queueMicrotask(() => seekDistances.push(video.currentTime - position));
-				}
-				return result;
-			};
+			const sendRequest = window.fetch;
+			window.responseCount = 0;
+			window.fetch = (...parameters) => sendRequest(...parameters).finally(() => responseCount++);
 		}`)
-		runInWindow(page.browserWindow, chromedp.Poll[bool](`seekDistances.length > 0`))
-		if distance := runInWindow(page.browserWindow, chromedp.Evaluate[float64](`Math.min(...seekDistances)`)); distance < 0 {
-			t.Errorf("%s: a reload has moved the position by %.1f s, expected no backward seek", name, distance)
+		runInWindow(page.browserWindow, chromedp.Poll[bool](`responseCount > 1`))
+		if distance := runInWindow(page.browserWindow, chromedp.Evaluate[float64](`document.querySelector("video").currentTime`)) - position; distance < 0 {
+			t.Errorf("%s: two responses without a segment have moved the position by %.1f s, expected no backward seek", name, distance)
 		}
 	}
 }

@@ -138,7 +138,7 @@ func TestWatchPageFollowsARaidAfterItsServerFails(t *testing.T) {
 	// The first request for the target fails as it does at a server that has just crashed.
 	page.runScript(`{
 		const sendRequest = window.fetch;
-		window.fetch = (url, options) => !window.hasFailed && String(url).includes("/hls/other/index.m3u8") && (window.hasFailed = true)
+		window.fetch = (url, options) => !window.hasFailed && String(url).includes("/streams/other/live") && (window.hasFailed = true)
 			? Promise.reject(new TypeError("Failed to fetch")) : sendRequest(url, options);
 	}`)
 	announceRaid(t, c, "show", "other", 3*time.Second)
@@ -154,7 +154,7 @@ func TestWatchPageLeavesACrashedServerWhileTheBrowserReportsOffline(t *testing.T
 	startDemoWithHistory(t, c, "show", 4)
 	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
 	callInWindow(page.browserWindow, network.OverrideNetworkState, network.OverrideNetworkStateParams{Offline: true, DownloadThroughput: -1, UploadThroughput: -1})
-	runInWindow(page.browserWindow, chromedp.Poll[bool](`Reflect.get(Navigator.prototype, "onLine", navigator) === false`))
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`!navigator.onLine`))
 	page.waitForText("#status", "Live")
 	crashedServer := page.waitForLatency(0, 8)
 	c.KillNode(crashedServer)
@@ -183,11 +183,12 @@ func testPlaybackWhileOffline(t *testing.T, hasPendingReload bool) {
 	page.setOffline(true)
 	if hasPendingReload { // A link that goes down fails no request in flight.
 		page.runScript(`{
-			const send = XMLHttpRequest.prototype.send;
-			XMLHttpRequest.prototype.send = () => {
-				XMLHttpRequest.prototype.send = send;
+			const sendRequest = window.fetch;
+			window.fetch = (_, { signal }) => new Promise((_, reject) => {
+				window.fetch = sendRequest;
 				window.hasLostRequest = true;
-			};
+				signal.addEventListener("abort", () => reject(signal.reason));
+			});
 		}`)
 		runInWindow(page.browserWindow, chromedp.Poll[bool]("window.hasLostRequest"))
 	}
@@ -210,17 +211,11 @@ func TestPausedWatchPageStaysWhereItSwitched(t *testing.T) {
 	page.pauseLiveVideo()
 	announceRaid(t, c, "show", "other", 0)
 	page.waitForText("h1", "other")
-	page.checkPausedAt(4)
-
-	if !runInWindow(page, chromedp.Evaluate[bool](`import("/assets/session.js")
-		.then(({ openSession }) => openSession(location.origin + "/hls/other/rewind.m3u8", { segmentNumber: 0, offsetSeconds: 0 }))
-		.then((session) => session.hasExpiredPosition === true)`, chromedp.EvalAwaitPromise)) {
-		t.Error("a join before the oldest segment does not report that its position has expired")
-	}
+	page.checkPausedAt(6)
 
 	continueBroadcast(segments[4:], 10)
-	page.waitForLatency(24, 60)
-	page.checkPausedAt(4)
+	page.waitForLatency(22, 60)
+	page.checkPausedAt(6)
 	page.runScript(`document.querySelector("#live").focus()`)
 	runInWindow(page, chromedp.KeyEvent("\r"))
 	page.waitForText("#status", "Live")
@@ -256,7 +251,7 @@ func TestWatchPageLeavesANodeThatKeepsRefusing(t *testing.T) {
 	startDemoWithHistory(t, c, "show", 4)
 	mux := accesstest.NewMux()
 	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster([]cluster.Member{{ID: "other", Role: cluster.RoleDirectory, PublicURL: c.DirectoryURLs[0], Live: true}}))
-	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(api.RouteLive, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
 		api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemStaleReplica, "isolated").WithRetryAfter(time.Second))
 	})
 	isolated := httptest.NewServer(mux)

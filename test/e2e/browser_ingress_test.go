@@ -11,7 +11,6 @@ import (
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/mediatest"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
@@ -66,9 +65,7 @@ func TestWatchPageShowsVideoWhileAudioPauses(t *testing.T) {
 	t.Parallel()
 	page := playAudioGap(t, 7*time.Second, 15*time.Second)
 	skippedSeconds := runInWindow(page, chromedp.Evaluate[float64](`Math.max(...frameTimes.slice(1).map((seconds, index) => seconds - frameTimes[index]))`))
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if skippedSeconds > 3 {
-			t.Errorf("the page has shown no frame of %.1f s of video, expected at most 3 s", skippedSeconds)
-		}
-	})
+	if skippedSeconds > 3 {
+		t.Errorf("the page has shown no frame of %.1f s of video, expected at most 3 s", skippedSeconds)
+	}
 }

@@ -4,25 +4,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
-// The target duration of a session never falls, so it must not set the page's latency.
 func TestWatchPageReturnsToTheNewestSegmentAfterALongOne(t *testing.T) {
 	t.Parallel()
 	checkLatencyAfterLongSegment(t, 5)
 }
 
-// hls.js neither seeks nor plays faster if the target duration exceeds the sum of both latency limits.
 func TestWatchPageReturnsToTheNewestSegmentAfterAVeryLongOne(t *testing.T) {
 	t.Parallel()
 	checkLatencyAfterLongSegment(t, 14)
 }
 
-// After a reload without a new segment, hls.js waits for half a target duration, which is 14 s here.
+// The page's buffer holds 28 s, which it must not play.
 func TestWatchPageNoticesATakedownAfterALongSegment(t *testing.T) {
 	t.Parallel()
 	const maxDelay = 8 * time.Second
@@ -32,16 +28,8 @@ func TestWatchPageNoticesATakedownAfterALongSegment(t *testing.T) {
 	continueBroadcast := startSegmentBroadcast(t, c, "show", segments[:3], 3)
 	page := openWindow(t, browser, c.DirectoryURLs[0]+"/watch/show")
 	page.waitForText("#status", "Waiting for the broadcaster")
-	page.runScript(`{
-		const emit = Hls.prototype.emit;
-		Hls.prototype.emit = function (event, name, data) {
-			const result = emit.call(this, event, name, data);
-			window.hasUnchangedReload ||= event === Hls.Events.LEVEL_LOADED && data.details.fragments.length === 4 && data.details.misses > 0;
-			return result;
-		};
-	}`)
 	continueBroadcast([]media.Segment{concatenateSegments(segments[3:17])}, 1)
-	runInWindow(page, chromedp.Poll[bool]("window.hasUnchangedReload"))
+	page.waitForLatency(20, 45)
 	c.RunCommand("takedown", "show")
 	takenDownAt := time.Now()
 	page.waitForText("#status", "The stream is offline")

@@ -40,10 +40,10 @@ func (w *browserWindow) waitForText(selector, expected string) {
 }
 
 // waitForLatency returns the server that the watch page names, once the page is between
-// minSeconds and maxSeconds behind the newest segment.
+// minSeconds and maxSeconds behind live.
 func (w *browserWindow) waitForLatency(minSeconds, maxSeconds int) (server string) {
 	w.t.Helper()
-	pattern := regexp.MustCompile(`^Server (\S+) · (\d+) s behind`)
+	pattern := regexp.MustCompile(`^Server (\S+) · (\d+)\.\d s behind`)
 	testwait.WaitUntil(w.t, progressTimeout, func() error {
 		details := w.readText("#details")
 		if match := pattern.FindStringSubmatch(details); match != nil {
@@ -119,7 +119,7 @@ func TestWatchPageHonorsRetryHint(t *testing.T) {
 	var joins eventLog[time.Time]
 	mux := accesstest.NewMux()
 	web.RegisterRoutes(mux, cluster.Member{}, cluster.NewRoster(nil))
-	mux.HandleFunc(api.RouteHLSEntry, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(api.RouteLive, access.ClassViewer, func(writer http.ResponseWriter, _ *http.Request) {
 		joins.appendEvent(time.Now())
 		api.WriteError(writer, api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity, "full").WithRetryAfter(retryAfter))
 	})

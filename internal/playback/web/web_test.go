@@ -16,7 +16,7 @@ func TestRoutes(t *testing.T) {
 	other := cluster.Member{ID: "b", Role: cluster.RoleDirectory, Region: "west", PublicURL: `http://b"><script>`, Live: true}
 	mux := accesstest.NewMux()
 	RegisterRoutes(mux, self, cluster.NewRoster([]cluster.Member{self, other}))
-	mux.HandleFunc("GET /hls/go/index.m3u8", access.ClassPublic, func(writer http.ResponseWriter, request *http.Request) {
+	mux.HandleFunc("GET /v1/streams/go/live", access.ClassViewer, func(writer http.ResponseWriter, request *http.Request) {
 		http.Redirect(writer, request, "http://server"+request.URL.RequestURI(), http.StatusTemporaryRedirect)
 	})
 	for _, testCase := range []struct {
@@ -26,10 +26,9 @@ func TestRoutes(t *testing.T) {
 	}{
 		{"/watch/Chess", http.StatusOK, `data-stream="chess" data-fallbacks="http://b&#34;&gt;&lt;script&gt;"`},
 		{"/watch/chess/", http.StatusOK, `data-stream="chess"`},
-		{"/watch/chess", http.StatusOK, `<script type="module">`}, // With async, the bundle could run before the join has started.
-		{"/watch/chess?region=west", http.StatusOK, `href="/hls/chess/index.m3u8?region=west"`},
-		{"/watch/go?region=west", http.StatusOK, `href="http://server/hls/go/index.m3u8?region=west"`},
-		{"/assets/watch.bundle.js", http.StatusOK, "class RaidCountdown"},
+		{"/watch/chess?region=west", http.StatusOK, `<script data-url="/v1/streams/chess/live?parts=1&amp;offset=0&amp;max_stale=2.5&amp;region=west">`},
+		{"/watch/go?region=west", http.StatusOK, `data-url="http://server/v1/streams/go/live?parts=1&amp;offset=0&amp;max_stale=2.5&amp;region=west"`},
+		{"/assets/watch.bundle.js", http.StatusOK, "class RaidNotice"},
 		{"/watch/%3Cscript%3E", http.StatusBadRequest, "stream name"},
 		{"/assets/player.js", http.StatusOK, "class Player"},
 		{"/assets/hlsjs/LICENSE", http.StatusOK, "Apache License"},

@@ -97,7 +97,7 @@ export class Pipeline {
     this.#repeatedByteCount -= chunk.length - added.length;
     if (this.openSegment && added.length > 0) {
       this.openSegment.byteCount += added.length;
-      this.#transmuxer.writeChunk(added);
+      this.#transmuxer.writeChunk(added, this.#isStreamed);
     }
   }
 

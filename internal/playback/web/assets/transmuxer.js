@@ -1,6 +1,8 @@
 // Converts the bytes of segments for Media Source while they arrive. The work is done by the transmuxer of hls.js, in its worker.
 // The worker's messages are no public interface of hls.js, so an upgrade needs the browser tests.
 
+import { findWholeFragments, isMp4, PACKET_BYTES, PacketScanner } from "./framing.js";
+
 /**
  * A period is a run of segments with continuous timestamps and constant tracks.
  * @typedef {{type: string, initialization: Uint8Array<ArrayBuffer>}} Track
@@ -19,8 +21,7 @@
 
 export const MediaSourceClass = window.MediaSource ?? window.ManagedMediaSource;
 /** The detection of MPEG-TS needs several packets. */
-const MIN_PROBE_BYTES = 10 * 188;
-const BOX_HEADER_BYTES = 8;
+const MIN_PROBE_BYTES = 10 * PACKET_BYTES;
 
 /** Each period has a transmuxer of its own in the worker. */
 let latestInstance = 0;
@@ -33,6 +34,8 @@ export class Transmuxer {
   #segmentNumber = 0;
   #pendingBytes = new Uint8Array();
   #isMp4 = false;
+  #isPacketized = false;
+  #scanner = new PacketScanner();
   #needsPeriod = true;
   /** Whether a track has appeared inside the period. It can start only at a keyframe, with the next segment. */
   #hasLateTrack = false;
@@ -63,43 +66,59 @@ export class Transmuxer {
     this.#hasLateTrack = false;
   }
 
-  /** @param {Uint8Array} chunk */
-  writeChunk(chunk) {
+  /**
+   * @param {Uint8Array} chunk
+   * @param {boolean} mayEndPart Whether the next chunk may be late.
+   */
+  writeChunk(chunk, mayEndPart) {
     const bytes = new Uint8Array(this.#pendingBytes.length + chunk.length);
     bytes.set(this.#pendingBytes);
     bytes.set(chunk, this.#pendingBytes.length);
     this.#pendingBytes = bytes;
     if (!this.#needsPeriod || bytes.length >= MIN_PROBE_BYTES) {
-      this.#sendPendingBytes();
+      const sent = this.#sendPendingBytes();
+      const isBetweenFrames = this.#isPacketized && this.#scanner.scanPackets(sent);
+      // An earlier flush could begin the period with only some of its tracks.
+      if (isBetweenFrames && mayEndPart && this.#outputPeriod.instance === latestInstance) {
+        this.#flushFrames(false);
+      }
     }
   }
 
   endSegment() {
     this.#sendPendingBytes();
-    this.#worker.postMessage({ instanceNo: latestInstance, cmd: "flush", chunkMeta: this.#buildChunkMeta() });
+    this.#flushFrames(true);
+  }
+
+  /** @param {boolean} endsSegment */
+  #flushFrames(endsSegment) {
+    this.#worker.postMessage({ instanceNo: latestInstance, cmd: "flush", chunkMeta: { ...this.#buildChunkMeta(), endsSegment } });
   }
 
   #buildChunkMeta() {
     return { sn: this.#segmentNumber, level: 0, part: -1, id: 1, transmuxing: {} };
   }
 
-  /** The worker would keep each MP4 fragment until the next begins, so it gets only whole ones. */
+  /** The worker would keep each MP4 fragment until the next begins, so it gets only whole ones. Returns what was sent. */
   #sendPendingBytes() {
     const bytes = this.#pendingBytes;
-    this.#isMp4 = this.#needsPeriod ? /^(ftyp|styp|moov)$/.test(readBoxType(bytes, 0)) : this.#isMp4;
-    const [mediaStart, end] = this.#isMp4 ? findWholeFragments(bytes) : [0, bytes.length];
+    if (this.#needsPeriod) {
+      [this.#isMp4, this.#isPacketized, this.#scanner] = [isMp4(bytes), bytes[0] === 0x47, new PacketScanner()];
+    }
+    const [mediaStart, end] = this.#isMp4 ? findWholeFragments(bytes) : [0, bytes.length - (this.#isPacketized ? bytes.length % PACKET_BYTES : 0)];
     if (end === 0) {
-      return;
+      return new Uint8Array();
     }
     const start = this.#needsPeriod ? mediaStart : 0;
     let state;
     if (this.#needsPeriod) {
       this.#beginPeriod(bytes.slice(0, start));
-      state = { discontinuity: true, contiguous: false, accurateTimeOffset: false, trackSwitch: true, timeOffset: 0, initSegmentChange: true };
+      state = { discontinuity: true, contiguous: false, accurateTimeOffset: false, trackSwitch: true, timeOffset: 0, initSegmentChange: false };
     }
     const data = bytes.buffer.slice(start, end);
     this.#pendingBytes = bytes.subarray(end);
     this.#worker.postMessage({ instanceNo: latestInstance, cmd: "demux", data, decryptdata: null, chunkMeta: this.#buildChunkMeta(), state }, [data]);
+    return bytes.subarray(start, end);
   }
 
   /** @param {Uint8Array} initSegmentData */
@@ -111,11 +130,11 @@ export class Transmuxer {
     this.#needsPeriod = false;
   }
 
-  /** @param {{event: string, instanceNo: number, data: {sn: number, chunkMeta: {sn: number}, remuxResult: RemuxResult, reason?: string}}} message */
+  /** @param {{event: string, instanceNo: number, data: {sn: number, endsSegment?: boolean, chunkMeta: {sn: number}, remuxResult: RemuxResult, reason?: string}}} message */
   #handleMessage({ event, instanceNo, data }) {
-    if (event === "transmuxComplete") {
+    if (event === "transmuxComplete" && data) {
       this.#handleResult(instanceNo, data.chunkMeta.sn, data.remuxResult);
-    } else if (event === "flush") {
+    } else if (event === "flush" && data.endsSegment) {
       this.#onFragment({ segmentNumber: data.sn, runs: [], endsSegment: true });
     } else if (event === "hlsError" && data.reason?.includes("demuxer")) { // Other errors cost only a frame or an unsupported track.
       this.#onError("it is neither MPEG-TS nor fragmented MP4");
@@ -145,30 +164,4 @@ export class Transmuxer {
       [name, { type: codec ? `${container}; codecs="${codec}"` : container, initialization }]));
     this.#onFragment({ segmentNumber, runs: runs.filter(({ name }) => trackNames.includes(name)), tracks, periodTimestamp });
   }
-}
-
-/**
- * @param {Uint8Array} bytes
- * @param {number} offset
- */
-function readBoxType(bytes, offset) {
-  return String.fromCharCode(...bytes.subarray(offset + 4, offset + BOX_HEADER_BYTES));
-}
-
-/**
- * Returns the offset of the first moof box, and the end of the last whole mdat box or 0.
- * @param {Uint8Array} bytes
- */
-function findWholeFragments(bytes) {
-  const view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
-  let [start, end] = [-1, 0];
-  for (let offset = 0; offset + BOX_HEADER_BYTES <= bytes.length;) {
-    const type = readBoxType(bytes, offset);
-    const isLarge = view.getUint32(offset) === 1; // The size then follows the type, in 64 bits.
-    const size = isLarge && offset + 2 * BOX_HEADER_BYTES <= bytes.length ? view.getUint32(offset + 12) : view.getUint32(offset);
-    start = start < 0 && type === "moof" ? offset : start;
-    offset += size < BOX_HEADER_BYTES ? Infinity : size;
-    end = type === "mdat" && offset <= bytes.length ? offset : end;
-  }
-  return [Math.max(start, 0), end];
 }

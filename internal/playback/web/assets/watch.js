@@ -52,7 +52,7 @@ function formatNotice(player) {
 /** @param {Player} player */
 function renderQualityMenu({ renditions: { list, current, choice } }) {
   const names = ["", ...list.map(({ name }) => name)];
-  if (String(names) !== String([...qualityMenu.options].map(({ value }) => value))) {
+  if (JSON.stringify(names) !== JSON.stringify([...qualityMenu.options].map(({ value }) => value))) {
     qualityMenu.replaceChildren(...names.map((name) => new Option(name, name, false, name === choice)));
   }
   setText(qualityMenu.options[0], choice ? "Automatic" : `Automatic (${current})`);
