@@ -24,6 +24,14 @@ const holdReloadsScript = `{
   window.sendHeldReloads = () => { prototype.load = load; heldReloads.forEach((send) => send()); };
 }`
 
+// holdRequestsScript is holdReloadsScript for the watch page.
+const holdRequestsScript = `{
+  const sendRequest = window.fetch;
+  window.heldReloads = [];
+  window.fetch = (url, options) => new Promise((resolve) => heldReloads.push(() => resolve(sendRequest(url, options))));
+  window.sendHeldReloads = () => { window.fetch = sendRequest; heldReloads.forEach((send) => send()); };
+}`
+
 // waitForFrame waits until player shows the frame of expectedSeconds of encodeBrowserSegments, or a later one.
 func waitForFrame(t testing.TB, player browserPlayer, expectedSeconds float64, timeout time.Duration) {
 	t.Helper()
@@ -48,7 +56,10 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	page := openBrowserPlayer(t, pageBrowser, c.DirectoryURLs[0]+"/watch/show")
 	stock := openBrowserPlayer(t, stockBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/index.m3u8"))
 	rewinding := openBrowserPlayer(t, rewindBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/rewind.m3u8"))
-	for _, player := range []browserPlayer{page, stock, rewinding} {
+	page.waitForText("#status", "Live")
+	page.runScript(holdRequestsScript)
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`heldReloads.length > 0`))
+	for _, player := range []browserPlayer{stock, rewinding} {
 		runInWindow(player.browserWindow, chromedp.Poll[bool](`document.querySelector("video").currentTime > 0`))
 		player.runScript(holdReloadsScript)
 		runInWindow(player.browserWindow, chromedp.Poll[bool](`heldReloads.length > 0`))

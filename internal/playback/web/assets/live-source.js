@@ -14,6 +14,8 @@ const PART_TIMEOUT_INTERVAL_MS = 10_000;
 /** For this long, a new broadcast continues the one that has ended. */
 const RESTART_WAIT_MS = 10_000;
 const RESTART_POLL_MS = 1_000;
+/** A buffer up to this long plays out after the end without a further request. */
+const MAX_UNCHECKED_SECONDS = 4;
 /** web.go has the same for the page's first request. */
 export const JOIN_PARAMETERS = { parts: "1", offset: "0", max_stale: "2.5" };
 
@@ -74,7 +76,21 @@ export class LiveSource {
       this.#session.problem = "";
       this.#endedAt = Math.min(this.#endedAt, performance.now());
       this.isIdle = true;
-      await sleepFor(this.#session.raid.isDue ? 0 : RESTART_POLL_MS, signal);
+      if (!this.#session.raid.isDue) {
+        await this.#checkTakedown(signal);
+        await sleepFor(RESTART_POLL_MS, signal);
+      }
+    }
+  }
+
+  /**
+   * A takedown looks like the end of a broadcast, but its buffered media must not play. Rejects if the last segment is gone.
+   * @param {AbortSignal} signal
+   */
+  async #checkTakedown(signal) {
+    if (this.#pipeline.getForwardSeconds() > MAX_UNCHECKED_SECONDS) {
+      const url = this.#session.buildUrl(`/v1/streams/${this.#session.stream}/segments/${this.after}`, { token: "", rendition: this.#renditions.current });
+      await new Exchange(startRequest(url, "HEAD"), signal).readHeaders();
     }
   }
 

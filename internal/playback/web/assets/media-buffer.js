@@ -8,7 +8,7 @@ import { MediaSourceClass } from "./transmuxer.js";
 
 const BACK_BUFFER_SECONDS = 30;
 /** A period whose timestamps are this near to the previous one's continues them, as another rendition does. */
-const CONTINUITY_SECONDS = 0.25;
+const CONTINUITY_SECONDS = 0.02;
 /** Encoders interleave their tracks within this time. */
 const MAX_AUDIO_LAG_SECONDS = 0.8;
 /** A browser stalls up to this far before a hole. */
@@ -24,6 +24,8 @@ export class MediaBuffer {
   /** @type {{number: number, start: number}[]} Ascending. */
   #segments = [];
   #period = { start: 0, timestamp: 0 };
+  /** The end of the video, or else of the audio. A buffer with both tracks reports only that of the shorter. */
+  #mainEnd = 0;
   #previousTime = 0;
 
   /** @param {HTMLVideoElement} video */
@@ -71,6 +73,9 @@ export class MediaBuffer {
       await this.removePlayedMedia(BACK_BUFFER_SECONDS);
     }
     await Promise.all(runs.map((run) => this.#tracks.get(run.name)?.appendRun(run, this.#period.start, this.#period.timestamp)));
+    if (runs.length > 0 && (runs[0].name !== "audio" || !this.#tracks.has("video"))) {
+      this.#mainEnd = Math.max(this.#mainEnd, this.#period.start + runs[0].end);
+    }
   }
 
   /** @param {number} keptSeconds The segment that is playing is kept too. */
@@ -117,12 +122,13 @@ export class MediaBuffer {
    */
   async #beginPeriod(segmentNumber, timestamp, firstFrameOffset) {
     const replaced = this.#segments.find(({ number }) => number === segmentNumber);
-    const end = replaced?.start ?? (this.#tracks.get("video") ?? [...this.#tracks.values()][0]).getEnd();
+    const end = replaced?.start ?? this.#mainEnd;
     const continuedStart = this.#period.start + timestamp - this.#period.timestamp;
     const start = Math.abs(continuedStart + firstFrameOffset - end) < CONTINUITY_SECONDS ? continuedStart : end - firstFrameOffset;
     this.#period = { start: this.#segments.length > 0 ? start : 0, timestamp };
     if (replaced) {
       const { currentTime } = this.#video;
+      this.#mainEnd = end;
       await this.#removeRange(end, Infinity);
       if (currentTime > end - HOLE_DISTANCE_SECONDS) {
         this.#video.currentTime = currentTime; // Otherwise the decoder would wait for the next keyframe.

@@ -21,9 +21,9 @@ export class StatusError extends Error {
  * @param {URL | string} url
  * @returns {PendingRequest}
  */
-export function startRequest(url) {
+export function startRequest(url, method = "GET") {
   const controller = new AbortController();
-  return { controller, response: fetch(url, { signal: controller.signal }) };
+  return { controller, response: fetch(url, { method, signal: controller.signal }) };
 }
 
 /** One request. Each of its steps rejects with a TimeoutError after timeoutMs without a byte, and once signal has aborted. */
