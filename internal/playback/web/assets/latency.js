@@ -52,7 +52,7 @@ export class LatencyController {
       this.#hasReachedEdge = true;
       this.#arrivals = []; // They were the backlog of the join.
     }
-    const isStalled = previous && !video.paused && !video.seeking && video.currentTime > start - PART_PAUSE_SECONDS;
+    const isStalled = this.#hasLeftBacklog && !video.paused && !video.seeking && video.currentTime > start - PART_PAUSE_SECONDS;
     if (isStalled && at - (this.#stallTimes.at(-1) ?? -Infinity) > RECENT_SECONDS) {
       this.#stallTimes.push(at);
     }

@@ -65,9 +65,7 @@ export class MediaBuffer {
     for (const [name, track] of tracks ?? []) {
       this.#tracks.set(name, this.#tracks.get(name) ?? new TrackBuffer(this.#source, track)).get(name)?.setTrack(track);
     }
-    if (periodTimestamp !== undefined) {
-      await this.#beginPeriod(segmentNumber, periodTimestamp, runs[0]?.start ?? 0);
-    }
+    const overlapStart = periodTimestamp === undefined ? Infinity : await this.#beginPeriod(segmentNumber, periodTimestamp, runs[0]?.start ?? 0);
     if (runs.length > 0 && this.#segments.at(-1)?.number !== segmentNumber) {
       this.#segments.push({ number: segmentNumber, start: this.#period.start + runs[0].start });
       await this.removePlayedMedia(BACK_BUFFER_SECONDS);
@@ -75,6 +73,10 @@ export class MediaBuffer {
     await Promise.all(runs.map((run) => this.#tracks.get(run.name)?.appendRun(run, this.#period.start, this.#period.timestamp)));
     if (runs.length > 0 && (runs[0].name !== "audio" || !this.#tracks.has("video"))) {
       this.#mainEnd = Math.max(this.#mainEnd, this.#period.start + runs[0].end);
+    }
+    const { currentTime } = this.#video;
+    if (currentTime > overlapStart - HOLE_DISTANCE_SECONDS) {
+      this.#video.currentTime = currentTime; // After a change to frames that it has read, the decoder would wait for the next keyframe.
     }
   }
 
@@ -119,6 +121,7 @@ export class MediaBuffer {
    * @param {number} segmentNumber
    * @param {number} timestamp
    * @param {number} firstFrameOffset
+   * @returns {Promise<number>} From when it may change buffered video, or Infinity. The times of a buffer with both tracks are inexact.
    */
   async #beginPeriod(segmentNumber, timestamp, firstFrameOffset) {
     const replaced = this.#segments.find(({ number }) => number === segmentNumber);
@@ -127,13 +130,10 @@ export class MediaBuffer {
     const start = Math.abs(continuedStart + firstFrameOffset - end) < CONTINUITY_SECONDS ? continuedStart : end - firstFrameOffset;
     this.#period = { start: this.#segments.length > 0 ? start : 0, timestamp };
     if (replaced) {
-      const { currentTime } = this.#video;
       this.#mainEnd = end;
       await this.#removeRange(end, Infinity);
-      if (currentTime > end - HOLE_DISTANCE_SECONDS) {
-        this.#video.currentTime = currentTime; // Otherwise the decoder would wait for the next keyframe.
-      }
     }
+    return replaced || this.#tracks.has("audiovideo") && this.#segments.length > 0 && start !== continuedStart ? end : Infinity;
   }
 
   /**
