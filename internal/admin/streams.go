@@ -121,6 +121,7 @@ func (s *Service) summarizeStream(report streamReport, stream string) api.Stream
 	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
 	summary := api.StreamSummary{StreamCondition: condition, Renditions: append([]segment.Rendition{}, location.Renditions.ListRenditions()...), ViewerCount: report.ViewerCounts[stream]}
+	summary.Private = s.options.Policies.GetPolicy(stream).NeedsSignature()
 	if location.Live && location.StartedAtMillis != 0 {
 		summary.StartedAt = time.UnixMilli(location.StartedAtMillis).UTC()
 	}

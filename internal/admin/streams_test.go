@@ -109,7 +109,7 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 		uploads := health.NewTracker(self.ID, slog.New(slog.DiscardHandler))
 		if index < fleetRegionCount {
 			self.Role, nodes = cluster.RoleDirectory, append(nodes, fakeNode{fleet: f, viewerCounts: make(map[string]int)})
-			f.entry = New(Options{Self: self, Transport: f, Metadata: f, Directory: nodes[index], Node: nodes[index], Uploads: uploads,
+			f.entry = New(Options{Self: self, Transport: f, Metadata: f, Policies: new(accesstest.Policies), Directory: nodes[index], Node: nodes[index], Uploads: uploads,
 				HasConfirmedPrivacy: func(cluster.Member) bool { return true }})
 			f.handlers[string(self.ID)] = f.entry.NewInternalHandler()
 		} else {

@@ -44,6 +44,8 @@ type StreamSummary struct {
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// Renditions are those that the newest broadcast declares, the default first.
 	Renditions []segment.Rendition `json:"renditions"`
+	// Private is true if the stream plays only with a signature.
+	Private bool `json:"private,omitempty"`
 	// Unconfirmed is true if etcd has not confirmed Live, or the list that has this element.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

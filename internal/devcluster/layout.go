@@ -139,7 +139,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 	return manifest, errors.Join(l.err, err, l.addPlaybackSecret(&manifest))
 }
 
-// addPlaybackSecret creates a secret, unless the extra flags or the environment have that setting. The first directory
+// addPlaybackSecret creates a secret for a new cluster, unless the extra flags or the environment have that setting. The first directory
 // node gets it, and the other nodes take it from there.
 func (l *layout) addPlaybackSecret(manifest *Manifest) error {
 	const flag = "--playback-secret-file"
@@ -147,7 +147,11 @@ func (l *layout) addPlaybackSecret(manifest *Manifest) error {
 	if strings.Contains(extraFlags, flag) || os.Getenv("BITLARK_PLAYBACK_SECRET_FILE") != "" {
 		return nil
 	}
-	manifest.PlaybackSecretFile = filepath.Join(l.options.DataDir, "playback-secret")
+	secretPath := filepath.Join(l.options.DataDir, "playback-secret")
+	if !isFilePresent(secretPath) && slices.ContainsFunc(manifest.Nodes, func(node Node) bool { return isFilePresent(node.DataDir) }) {
+		return nil // The nodes may have stored a secret from an earlier flag, whose signatures a new one would void.
+	}
+	manifest.PlaybackSecretFile = secretPath
 	first := &manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(node Node) bool { return node.Role == cluster.RoleDirectory })]
 	first.Argv = append(first.Argv, flag+"="+manifest.PlaybackSecretFile)
 	return createSecretFile(manifest.PlaybackSecretFile)
@@ -164,8 +168,14 @@ func formatRegion(index int) string { return fmt.Sprintf("region-%d", index) }
 
 // createSecretFile writes a random secret to path, unless the file exists.
 func createSecretFile(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if isFilePresent(path) {
+		return nil
 	}
 	return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600)
+}
+
+// isFilePresent is also true if that is unknown. The first use of the file then reports the error.
+func isFilePresent(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -70,15 +72,22 @@ func TestEveryPlaybackRouteRefusesAPrivateOrTakenDownStream(t *testing.T) {
 	}
 	checkRefusals := func(query string, expectedStatuses ...int) {
 		t.Helper()
+		deadline := time.Now().Add(timeouts.FreshnessBound)
 		for _, url := range urls {
-			if status, body, err := requestStatus(t.Context(), http.MethodGet, url+query, "", nil); !slices.Contains(expectedStatuses, status) {
-				t.Errorf("GET %s = %d %.200q %v, expected one of %v", url+query, status, body, err, expectedStatuses)
-			}
+			testwait.WaitUntil(t, progressTimeout, func() error {
+				isDue := time.Now().After(deadline)
+				status, body, _ := requestStatus(t.Context(), http.MethodGet, url+query, "", nil)
+				if status/100 == 2 && isDue {
+					t.Fatalf("GET %s = %d %.100q, %v after the call", url+query, status, body, timeouts.FreshnessBound)
+				} else if !slices.Contains(expectedStatuses, status) {
+					return fmt.Errorf("GET %s = %d %.200q, expected one of %v", url+query, status, body, expectedStatuses)
+				}
+				return nil
+			})
 		}
 	}
 
 	c.RunCommand("access", "chess", "private")
-	time.Sleep(timeouts.FreshnessBound)
 	checkRefusals("", http.StatusForbidden)
 	checkRefusals("&signature="+signPlayback(c, "other"), http.StatusForbidden)
 	signedQuery := "&signature=" + signPlayback(c, "chess")
@@ -86,7 +95,6 @@ func TestEveryPlaybackRouteRefusesAPrivateOrTakenDownStream(t *testing.T) {
 		waitForSuccess(t, url+signedQuery)
 	}
 	c.RunCommand("takedown", "chess")
-	time.Sleep(timeouts.FreshnessBound)
 	checkRefusals(signedQuery, http.StatusNotFound, http.StatusGone)
 }
 
@@ -116,6 +124,9 @@ func TestPrivateStreamStopsUnsignedViewersAndKeepsRenewedOnes(t *testing.T) {
 	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || problem.Status != http.StatusForbidden {
 		t.Errorf("error of the unsigned viewer = %v, expected status 403", err)
 	}
+	if summary, err := c.Admin.GetStreamHealth(t.Context(), "show"); !summary.Private {
+		t.Errorf("health = %+v, %v; expected a private stream", summary, err)
+	}
 	renewed.waitForMore(t, 2)
 	renewed.checkNoSkipOrRetry(t, broadcast)
 	c.RunCommand("access", "show", "public")
@@ -136,7 +147,7 @@ func TestAccessCallIsRefusedIfTheSettingsExcludeIt(t *testing.T) {
 	c.CheckCommandFails("matches a pattern of private-streams", "access", "paid-1", "public")
 }
 
-// One server is cut off from etcd and from the directory node's calls, and learns of the change only from its lease.
+// One server is paused during the call and then cut off from etcd, so it learns of the change only from its lease.
 func TestServerWithoutEtcdAppliesAChangeOfAccess(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
@@ -159,4 +170,11 @@ func TestServerWithoutEtcdAppliesAChangeOfAccess(t *testing.T) {
 	}
 	waitForStatus(t, http.StatusForbidden, http.MethodGet, segmentURL, "", "")
 	waitForSuccess(t, segmentURL+"?signature="+signPlayback(c, "show"))
+
+	t.Log("A change that a majority misses is unconfirmed.")
+	for _, id := range []string{"server-0-1", "server-0-2"} {
+		c.SignalNode(id, syscall.SIGSTOP)
+		defer c.SignalNode(id, syscall.SIGCONT)
+	}
+	c.CheckCommandFails(`["server-0-1" "server-0-2"] do not answer`, "access", "show", "private")
 }

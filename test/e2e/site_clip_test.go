@@ -100,3 +100,41 @@ func TestPrivateClipAcrossTwoBroadcastsPlaysWithoutASlot(t *testing.T) {
 		}
 	}
 }
+
+func TestClipAndRecordingOfARenditionOmitItsGap(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	publisher := newTestPublisher(t, c, "show", c.CreateKey("show"))
+	requireNoError(t, publisher.SetRenditions([]client.Rendition{{Name: "high", BitrateBps: 2_000_000}, {Name: "low", BitrateBps: 500_000}}))
+	for _, body := range []string{"high-0", "low-0", "high-1", "high-2", "low-2"} {
+		name, _, _ := strings.Cut(body, "-")
+		uploader, err := publisher.SelectRendition(name)
+		requireNoError(t, err)
+		_, err = uploader.PublishSegment(t.Context(), client.Segment{Body: []byte(body), Duration: time.Second, Index: uint64(body[len(body)-1] - '0')})
+		requireNoError(t, err)
+	}
+	for name, expected := range map[string]string{"": "high-0 high-1 high-2", "low": "low-0 low-2"} {
+		window, err := client.NewWindow(client.WindowOptions{URLs: c.DirectoryURLs, Stream: "show", Rendition: name})
+		requireNoError(t, err)
+		listing, err := window.ListSegments(t.Context())
+		requireNoError(t, err)
+		start, end := listing.Segments[0].ProgramTime, listing.Segments[2].ProgramTime.Add(time.Second)
+		_, playlist := fetchURL(t, window.FormatClipURL(start, end))
+		var clipped, recorded []string
+		for _, uri := range listPlaylistURIs(playlist) {
+			_, body := fetchURL(t, c.DirectoryURLs[0]+"/hls/show/"+uri)
+			clipped = append(clipped, body)
+		}
+		outputDirectory := t.TempDir()
+		c.RunCommand("record", "show", "--to="+outputDirectory, "--rendition="+name, "--start="+start.Format(time.RFC3339Nano), "--end="+end.Format(time.RFC3339Nano))
+		paths, _ := filepath.Glob(outputDirectory + "/*/*/*/*.ts")
+		for _, path := range paths {
+			body, err := os.ReadFile(path)
+			requireNoError(t, err)
+			recorded = append(recorded, string(body))
+		}
+		if strings.Join(clipped, " ") != expected || strings.Join(recorded, " ") != expected || strings.Contains(playlist, "DISCONTINUITY") != (name == "low") {
+			t.Errorf("rendition %q has %q in the recording and %q in the clip\n%s\nexpected %q, and a discontinuity only at a gap", name, recorded, clipped, playlist, expected)
+		}
+	}
+}

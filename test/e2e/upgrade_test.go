@@ -52,7 +52,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	}
 }
 
-// startClusterFromFixture gives the directory node a new ID, so only stored data makes paid-1 private.
+// startClusterFromFixture gives the directory node a new ID and no playback secret, so only stored data makes paid-1 private.
 func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *testcluster.Cluster, fixture string) {
 	fixture = t.TempDir()
 	if output, err := exec.Command("tar", "-xzf", "testdata/stored-by-"+commit+".tar.gz", "-C", fixture).CombinedOutput(); err != nil {
@@ -67,7 +67,7 @@ func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *t
 	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleMetadata) {
 		c.ReplaceDisk(id, filepath.Join(fixture, id))
 	}
-	c.SetFlags("directory-0-0", "--id=replacement")
+	c.SetFlags("directory-0-0", "--id=replacement", "--playback-secret-file=")
 	if isEtcdLost {
 		c.WipeDisk(etcdID)
 	}
