@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // attempt is one live request and the redirects that follow it. One goroutine runs it. After a
@@ -26,6 +27,8 @@ type attempt struct {
 	parent  context.Context // The parent of the context of request, or nil if comparing it would panic.
 	cancel  context.CancelFunc
 	request *http.Request
+	// sendAt is retry.Step.SendAt.
+	sendAt time.Duration
 	// transferValue is the value of api.HeaderTransfer in request.
 	transferValue [1]string
 	// keepAliveValue asks for 102 responses, and preferValue for no hold.
@@ -44,7 +47,7 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 	if !step.IsPoll || v.rendition.isPending || v.getOffset() > 0 || !strings.Contains(target.RawQuery, v.options.Signature) {
 		target = v.buildLiveURL(step, &v.options)
 	}
-	started.id, started.transferValue[0] = step.Attempt, api.FormatTransferReport(v.lastTransfer)
+	started.id, started.sendAt, started.transferValue[0] = step.Attempt, step.SendAt, api.FormatTransferReport(v.lastTransfer)
 	started.request.URL, started.request.Host = target, target.Host
 	if delete(started.request.Header, "Prefer"); step.SkipsHold {
 		started.request.Header["Prefer"] = started.preferValue[:]
@@ -77,7 +80,16 @@ func (v *Viewer) newAttempt() *attempt {
 			}
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { recordHandshake(err == nil) },
-		GotConn:          func(httptrace.GotConnInfo) { recordHandshake(false) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			var delay time.Duration
+			a.recordEvent(func(now time.Duration, id retry.AttemptID) {
+				v.policy.RecordHandshake(now, id, false)
+				delay = a.sendAt - now
+			})
+			if delay > 0 && !timing.SleepFor(ctx, delay) && info.Conn != nil {
+				info.Conn.Close() // The transport would still write the request, which takes the viewer's slot from its server.
+			}
+		},
 		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
 			if status == http.StatusProcessing {
 				a.recordEvent(v.policy.RecordProcessing)

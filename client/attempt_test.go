@@ -5,16 +5,19 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -229,4 +232,51 @@ func TestViewerReturnsToItsServerWhenAnotherRefusesTheRaid(t *testing.T) {
 			t.Errorf("delivery of stream %q after %v, expected chess at once", delivery.Stream, elapsed)
 		}
 	})
+}
+
+func TestPreparedResumeSendsNoRequestBeforeThePollIsOverdue(t *testing.T) {
+	t.Parallel()
+	for pollDelay, expectedCount := range map[time.Duration]int32{100 * time.Millisecond: 0, time.Minute: 1} {
+		var connectionCount, requestCount atomic.Int32
+		var standbyURL string
+		isConnected := make(chan struct{})
+		serveSegment := func(writer http.ResponseWriter, request *http.Request) {
+			response, _ := serveNextSegment(request)
+			maps.Copy(writer.Header(), response.Header)
+			writer.Header().Set(api.HeaderStandby, standbyURL)
+			_, _ = io.Copy(writer, response.Body)
+		}
+		standby := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			serveSegment(writer, request)
+		}))
+		standby.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew && connectionCount.Add(1) == 1 {
+				close(isConnected)
+			}
+		}
+		standby.StartTLS()
+		defer standby.Close()
+		standbyURL = standby.URL
+		own := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has(api.QueryAfter) {
+				<-isConnected
+				timing.SleepFor(request.Context(), pollDelay)
+			}
+			serveSegment(writer, request)
+		}))
+		defer own.Close()
+		viewer, err := NewViewer(ViewerOptions{
+			Stream: "chess", ExactJoins: true, DirectoryURLs: []string{own.URL}, Transport: NewViewerTransport(own.Client().Transport.(*http.Transport)),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectDelivery(t, viewer, "", 10)
+		_, elapsed := expectDelivery(t, viewer, "", 11)
+		standby.Close() // It waits for requests that have arrived.
+		if isOverdue := elapsed >= timeouts.SilenceTimeout; requestCount.Load() > 0 && !isOverdue || requestCount.Load() < expectedCount {
+			t.Errorf("the standby has got %d requests within %v, expected %d", requestCount.Load(), elapsed, expectedCount)
+		}
+	}
 }

@@ -63,6 +63,7 @@ func (v *Viewer) startBackgroundCall(ctx context.Context) {
 	call := &backgroundCall{done: make(chan struct{})}
 	ctx, call.cancel = context.WithCancel(ctx)
 	v.background = call
+	v.policy.PostponePreparation(v.readClock()) // Without a caller, no further attempt may start.
 	go func() {
 		defer call.cancel()
 		v.mu.Lock()

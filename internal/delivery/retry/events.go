@@ -62,7 +62,10 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	}
 	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
 		connected.answeredAt, p.node = now, connected.node
-		p.cancelUnansweredAttempts(id)
+		p.cancelUnansweredAttempts(now, id)
+		if p.preparesFrom == Never {
+			p.preparesFrom = now
+		}
 	}
 }
 
@@ -70,8 +73,9 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 // It repeats the 102 within the silence timeout.
 func (p *Policy[Node]) RecordProcessing(now time.Duration, id AttemptID) {
 	if delayed := p.findAttempt(id); delayed != nil {
-		p.expectsParts = false
+		p.expectsParts, delayed.prepareAt = false, Never
 		p.RecordHandshake(now, id, true)
+		p.PostponePreparation(now)
 		p.ClearUnansweredTime()
 		p.candidates.index = 0
 	}
@@ -88,7 +92,10 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 	p.state, p.node, redirected.node, redirected.isMoved = stateSearching, redirected.node, target, isMove
 	p.ClearUnansweredTime()
 	p.beginRequest(now, redirected)
-	if redirected.redirectCount++; redirected.redirectCount > maxRedirectCount || now < p.getAwaitedTime(target, id) {
+	redirected.redirectCount++
+	isLoop := redirected.redirectCount > maxRedirectCount
+	p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id != id && now < other.sendAt })
+	if isLoop || now < p.getAwaitedTime(target, id) {
 		p.RecordFailure(now, id)
 	}
 }
@@ -114,7 +121,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 // RecordProgress notes that bytes of a body have arrived, and cancels the other attempts.
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
-		p.server, winner.answeredAt, winner.overdueAt = winner.node, now, now+p.getServerTimeout()
+		p.server, winner.answeredAt, winner.overdueAt, winner.prepareAt = winner.node, now, now+p.getServerTimeout(), Never
 		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
 		p.ClearUnansweredTime()
 		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
@@ -152,7 +159,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
 	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false
 	if p.refusalCount++; refused.state == stateServed {
-		p.cancelUnansweredAttempts(id)
+		p.cancelUnansweredAttempts(now, id)
 		p.budget.endBackoff(now)
 		return
 	}
@@ -197,20 +204,22 @@ func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 	}
 }
 
-// cancelUnansweredAttempts cancels those that are newer than the attempt id, whose node has answered.
-func (p *Policy[Node]) cancelUnansweredAttempts(id AttemptID) {
-	p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool { return other.id > id && other.stage < stageConfirmed })
+// cancelUnansweredAttempts cancels those that are newer than the attempt id, whose node has answered, unless they have a TLS handshake and have sent their request.
+func (p *Policy[Node]) cancelUnansweredAttempts(now time.Duration, id AttemptID) {
+	p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool {
+		return other.id > id && (other.stage < stageConfirmed || now < other.sendAt)
+	})
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
-	started.stage, started.abortAt, started.startedAt = stageStarted, Never, now
+	started.stage, started.abortAt, started.prepareAt, started.startedAt = stageStarted, Never, Never, now
 	started.overdueAt = p.getResponseDeadline(now, started)
 }
 
 // getResponseDeadline is early at a candidate without a TLS handshake: a paused node's kernel still
 // accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
-	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
+	if now = max(now, sent.sendAt); sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		if sent.node == p.unansweredNode {
 			return now + max(p.silenceTimeout-p.unansweredTime, p.getPathAllowance())
 		}

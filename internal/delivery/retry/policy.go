@@ -8,6 +8,7 @@
 //     overdue poll does not count, because it needs no handshake. The first 200 or 204 cancels all others.
 //  3. Each failed attempt spends a budget. Without budget, it starts a jittered backoff instead.
 //  4. After a redirect to a node that does not answer, the viewer asks not to be redirected.
+//  5. The handshakes of a resume begin just before a poll is overdue. Its request waits until then.
 //
 // Every instant is an offset from an origin that the caller chooses.
 package retry
@@ -61,6 +62,8 @@ type attempt[Node comparable] struct {
 	answeredAt    time.Duration // The last byte from any node's process, or -Never.
 	overdueAt     time.Duration // Never once the attempt is overdue.
 	abortAt       time.Duration // The deadline of a body or a TCP handshake, or Never.
+	// prepareAt is when a poll lets the next attempt start, -Never once it has, or Never. sendAt is Step.SendAt.
+	prepareAt, sendAt time.Duration
 }
 
 // isQueued reports whether the attempt waits for its node to accept a new connection.
@@ -77,6 +80,8 @@ type Step[Node comparable] struct {
 	ForbidsRedirect bool
 	// SkipsHold is true if Node has not answered the canceled attempts, so the request asks for a prompt response.
 	SkipsHold bool
+	// SendAt is the earliest time of the request itself. A connection may be opened before.
+	SendAt time.Duration
 	// TimedOutNode has an attempt that has become overdue or has missed a deadline.
 	TimedOutNode Node
 }
@@ -110,6 +115,8 @@ type Policy[Node comparable] struct {
 	longTimeoutUntil time.Duration
 	expectsParts     bool
 	hasFailedDial    bool // Since the last TCP handshake.
+	// preparesFrom is the start of the first poll to which rule 5 applies. It is Never until a TLS handshake has been reported.
+	preparesFrom time.Duration
 }
 
 // NewPolicy returns the Policy of a viewer that joins at candidates, which must not be empty. See
@@ -118,6 +125,7 @@ func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration,
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
 		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
+		preparesFrom: Never,
 	}
 }
 
@@ -140,11 +148,19 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			p.attempts[index].overdueAt = Never
 			return Step[Node]{TimedOutNode: current.node}
 		}
+		if now >= current.prepareAt && current.prepareAt != -Never {
+			p.avoidNode(&current)
+			p.attempts[index].prepareAt, p.minOverdueAt = -Never, now
+			p.PostponePreparation(now)
+		}
 	}
 	if now < p.getStartTime() {
 		return Step[Node]{}
 	}
-	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, abortAt: Never}
+	started := attempt[Node]{id: p.lastID + 1, node: p.node, state: p.state, answeredAt: -Never, abortAt: Never, sendAt: now}
+	if len(p.attempts) > 0 && p.attempts[0].prepareAt == -Never && p.attempts[0].overdueAt != Never {
+		started.sendAt = p.attempts[0].overdueAt
+	}
 	if p.state = stateSearching; started.state == stateSearching {
 		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), p.server, func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
 		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
@@ -157,11 +173,15 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	p.beginRequest(now, &started)
 	if started.state == stateServed {
 		started.stage, started.answeredAt, p.minOverdueAt = stageConfirmed, now, started.overdueAt
+		// A running server has sent its headers by then, and usually 0.4 s earlier. With parts it has no such margin.
+		if now >= p.preparesFrom && started.overdueAt >= now+timeouts.SilenceTimeout {
+			started.prepareAt = started.overdueAt - timeouts.PathAllowance
+		}
 	}
 	p.lastID++
 	p.addAttempt(started)
 	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect,
-		SkipsHold: started.node == p.unansweredNode}
+		SkipsHold: started.node == p.unansweredNode, SendAt: started.sendAt}
 }
 
 // GetWakeTime returns when Advance is due if no event occurs. It can be in the past.
@@ -169,6 +189,9 @@ func (p *Policy[Node]) GetWakeTime() time.Duration {
 	wakeAt := p.getStartTime()
 	for index := range p.attempts {
 		wakeAt = min(wakeAt, p.attempts[index].overdueAt, p.attempts[index].abortAt)
+		if prepareAt := p.attempts[index].prepareAt; prepareAt != -Never {
+			wakeAt = min(wakeAt, prepareAt)
+		}
 	}
 	return wakeAt
 }
@@ -178,6 +201,11 @@ func (p *Policy[Node]) IsInFlight(id AttemptID) bool { return p.findAttempt(id) 
 
 // SetStandbys sets the nodes that a resume tries before the candidates. The Policy keeps the slice.
 func (p *Policy[Node]) SetStandbys(standbys []Node) { p.candidates.standbys = standbys }
+
+// PostponePreparation exempts the polls of the next timeouts.SlotLease from rule 5.
+func (p *Policy[Node]) PostponePreparation(now time.Duration) {
+	p.preparesFrom = max(p.preparesFrom, now+timeouts.SlotLease)
+}
 
 // SetExpectsParts precedes RecordHeaders. With true, the server is silent for at most timeouts.PartHoldTime during that
 // response, and before the headers of the poll that follows it.
@@ -256,7 +284,7 @@ func (p *Policy[Node]) EndSession(now time.Duration) {
 // getStartTime returns the earliest start of another attempt.
 func (p *Policy[Node]) getStartTime() time.Duration {
 	for index := range p.attempts {
-		if p.attempts[index].overdueAt != Never {
+		if p.attempts[index].overdueAt != Never && p.attempts[index].prepareAt != -Never {
 			return Never
 		}
 	}

@@ -20,6 +20,8 @@ type request struct {
 	previous              *slot
 	hopCount              int
 	isResume, isForwarded bool
+	// sendAt is retry.Step.SendAt.
+	sendAt time.Duration
 }
 
 // reportEvent calls record in the viewer's region at time at, if the attempt is still in flight then.
@@ -57,7 +59,7 @@ func (q *request) sendTo(at time.Duration, target *node) {
 			q.reportEvent(home, at, func(at time.Duration) { policy.RecordHandshake(at, q.attempt, usesTLS) })
 		}
 	}
-	home.scheduleCall(target.region, at+roundTrip/2, func(at time.Duration) {
+	home.scheduleCall(target.region, max(at, q.sendAt)+roundTrip/2, func(at time.Duration) {
 		switch {
 		case target.state == nodePaused:
 		case target.state == nodeKilled:

@@ -71,6 +71,7 @@ func (v *viewer) startJoin(at time.Duration, started *join, current *server) {
 	}
 	id := started.policy.Advance(at).Attempt
 	started.policy.RecordRedirect(at, id, &current.node, false)
+	started.policy.RecordHandshake(at, id, r.simulation.options.Access.UsesTLS())
 	started.policy.RecordCompletion(at, id, false)
 }
 
@@ -83,7 +84,7 @@ func (v *viewer) handleArrival() {
 func (v *viewer) advanceJoin(at time.Duration) {
 	j := v.join
 	if step := j.policy.Advance(at); step.Attempt != 0 {
-		started := &request{viewer: v, join: j, attempt: step.Attempt, stream: v.stream, previous: v.slot, isResume: j.isResume}
+		started := &request{viewer: v, join: j, attempt: step.Attempt, stream: v.stream, previous: v.slot, isResume: j.isResume, sendAt: step.SendAt}
 		if step.ForbidsRedirect {
 			started.hopCount = api.MaxHops
 		}
