@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 const (
@@ -31,6 +32,8 @@ type EncoderRecord struct {
 	MinIndex uint64 `json:"min_index,omitempty"`
 	// Variant is zero until the first file selects it, and then never changes.
 	Variant EncoderVariant `json:"variant,omitzero"`
+	// Renditions has each variant that a playlist has shown, unless that is index.m3u8. With two or more, Variant is unused.
+	Renditions []EncoderRendition `json:"renditions,omitempty"`
 	// Sections has the initialization sections by file name. The name is "" if it is unknown.
 	Sections map[string][]byte `json:"sections_by_name,omitempty"`
 	// Refusal, unless empty, is the reason why no further file of the run is saved.
@@ -54,6 +57,22 @@ type EncoderVariant struct {
 	HasAudio bool `json:"has_audio,omitempty"`
 	HasVideo bool `json:"has_video,omitempty"`
 }
+
+// EncoderRendition is one variant of -var_stream_map.
+type EncoderRendition struct {
+	// Rendition has only its Name until the first file.
+	segment.Rendition
+	// Playlist and FilePrefix are empty if the rendition was recovered from the window. FilePrefix precedes the media sequence
+	// number in each file name, and is also empty if the names lack that number.
+	Playlist   string `json:"playlist,omitempty"`
+	FilePrefix string `json:"file_prefix,omitempty"`
+	Section    string `json:"section,omitempty"`
+	// EndIndex follows the last file once the final playlist has been applied, and is otherwise 0.
+	EndIndex uint64 `json:"end_index,omitempty"`
+}
+
+// HasRenditions reports whether the run has several variants.
+func (r EncoderRecord) HasRenditions() bool { return len(r.Renditions) > 1 }
 
 // GetSection returns the initialization section with fileName, or nil.
 func (r EncoderRecord) GetSection(fileName string) []byte {

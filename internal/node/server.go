@@ -180,7 +180,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{
 		Ingest: s.ingest, Metadata: s.metadata, MaxSegmentBytes: settings.MaxSegmentBytes, UploadBudget: uploadBudget, Uploads: s.uploads, Latest: &s.process.latestHLSUpload,
-		Logger: s.Logger, Metrics: s.Metrics,
+		MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit), Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,

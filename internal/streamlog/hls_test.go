@@ -69,7 +69,7 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
-				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index]}, Metadata: c, MaxSegmentBytes: 1 << 20, UploadBudget: requestbody.NewBudget(16 << 20),
+				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index]}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}).RegisterRoutes(c.muxes[index])
 		}
@@ -299,13 +299,6 @@ func TestFFmpegFileSequences(t *testing.T) {
 		}, "Aa0 Aa1 Aa2", ""},
 		"another server without etcd": {func(c *hlsCluster) { c.putFiles(0, "A a0"); c.isEtcdDown.Store(true); c.putFiles(1, "b1 a1 a2") }, "Aa0 Aa1 Aa2", ""},
 		"restart far from etcd":       {func(c *hlsCluster) { c.putTwoRuns(2200 * time.Millisecond) }, savedTwoRuns, ""},
-		"variants that differ in a digit": {func(c *hlsCluster) {
-			for _, digits := range []string{"00", "10", "11", "01"} {
-				c.putFile(0, "1/v"+digits[:1]+".m3u8", "#EXTM3U\n#EXTINF:2.0,\nv"+digits+".ts\n")
-				c.putFile(0, "1/v"+digits+".ts", digits)
-			}
-			c.putFile(0, "1/v12.ts", "12")
-		}, "00 01", "second variant"},
 		"second variant without its playlist": {func(c *hlsCluster) {
 			c.putFile(0, "1/v0.m3u8", "#EXTM3U\n#EXTINF:2.0,\nv00.ts\n")
 			c.putUnlistedVariants()

@@ -64,6 +64,13 @@ func (p *externalProgram) waitForExit(t *testing.T) error {
 	return p.ExitErr
 }
 
+func checkFailure(t *testing.T, encoder *externalProgram, expectedText string) {
+	t.Helper()
+	if err := encoder.waitForExit(t); err == nil || !strings.Contains(encoder.readOutput(), expectedText) {
+		t.Errorf("result of the encoder = %v, expected a failure with the text %q", err, expectedText)
+	}
+}
+
 func (s ingressStream) fetchSegments() (bodies [][]byte) {
 	s.t.Helper()
 	testwait.WaitUntil(s.t, progressTimeout, func() error {

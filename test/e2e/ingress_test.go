@@ -96,12 +96,6 @@ func TestIngressLosesNoFrameWhenNodesFail(t *testing.T) {
 func TestIngressKeepsOneEncoderForEachKey(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Ingress: true})
 	path, _ := encodeSourceFile(t, 120, "-preset ultrafast -r 5 -g 5 -ar 8000")
-	checkFailure := func(t *testing.T, encoder *externalProgram, expectedText string) {
-		t.Helper()
-		if err := encoder.waitForExit(t); err == nil || !strings.Contains(encoder.readOutput(), expectedText) {
-			t.Errorf("result of the encoder = %v, expected a failure with the text %q", err, expectedText)
-		}
-	}
 	checkDiscontinuities := func(stream ingressStream, expected int) {
 		stream.t.Helper()
 		if actual := stream.countDiscontinuities(); actual != expected {

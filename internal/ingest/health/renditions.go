@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -46,7 +47,9 @@ func (t *Tracker) RecordRendition(stream string, info segment.Info, body []byte)
 		return
 	}
 	description, timing := describeMedia(body, info.Duration), media.MeasureSegment(body)
+	// The count omits the keyframes of MP4 whose samples all have the default flags.
 	frames := media.CountVideoFrames(body)
+	lacksKeyframe := !frames.StartsWithKeyframe && ((frames.Frames > 0 && media.IsMPEGTS(body)) || (frames.Keyframes > 0 && description != nil && description.Width > 0))
 	t.updateEntry(stream, true, func(e *entry, now time.Time) {
 		if e.renditions == nil || e.renditions.declared != info.Renditions {
 			e.renditions = &renditionSet{declared: info.Renditions}
@@ -66,12 +69,16 @@ func (t *Tracker) RecordRendition(stream string, info segment.Info, body []byte)
 			return
 		}
 		own.starts[info.Number%uint64(len(own.starts))] = segmentStart{info.Number, timing.Start}
-		if frames.Frames > 0 && !frames.StartsWithKeyframe {
+		if lacksKeyframe {
 			own.misalignment, own.misalignedAt = fmt.Sprintf("segment %d starts without a keyframe", info.Number), now
 		} else if cause := e.renditions.compareStarts(info.Number, timing.Start); cause != "" {
 			own.misalignment, own.misalignedAt = cause, now
 		}
 	})
+}
+
+func (s *renditionSet) hasReached(number uint64) bool {
+	return slices.ContainsFunc(s.entries[:], func(entry renditionEntry) bool { return entry.newestNumber >= number })
 }
 
 // compareStarts describes a rendition in which the segment with number has another start, or returns "".

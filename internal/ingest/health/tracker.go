@@ -104,7 +104,7 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 			bucket.droppedCount += droppedCount
 		}
 		e.newest, e.savedAt = saved, now
-		if saved.BroadcastID != previous.BroadcastID && e.renditions != nil && e.renditions.declared != saved.Renditions {
+		if saved.BroadcastID != previous.BroadcastID && e.renditions != nil && !e.renditions.hasReached(saved.Number) {
 			e.renditions = nil
 		}
 		e.bitrate.addSegment(saved.Size, saved.Duration)

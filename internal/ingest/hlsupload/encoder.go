@@ -47,8 +47,9 @@ type run struct {
 	// record is the run's latest known record. It outlasts the stored one.
 	record   metadata.EncoderRecord
 	listings listings
-	// lastSaved is the latest file that this server has saved, without its body, or nil.
-	lastSaved *file
+	// lastSaved has the latest file that this server has saved, without its body, for each rendition or "".
+	lastSaved map[string]*file
+	variants  variantOffers
 	// interruptedIndex is that of a file whose broadcast has ended with an unknown outcome, or nil.
 	interruptedIndex *uint64
 }
@@ -67,7 +68,10 @@ func (e *encoder) openRun(name uint64) *run {
 		if len(e.runs) >= maxRunCount {
 			delete(e.runs, slices.Min(slices.Collect(maps.Keys(e.runs))))
 		}
-		e.runs[name] = &run{encoder: e, name: name, mayStart: make(chan struct{}), record: metadata.EncoderRecord{KeyDigest: e.keyDigest[:], RunName: name}}
+		e.runs[name] = &run{
+			encoder: e, name: name, mayStart: make(chan struct{}), record: metadata.EncoderRecord{KeyDigest: e.keyDigest[:], RunName: name},
+			lastSaved: make(map[string]*file), variants: newVariantOffers(),
+		}
 	}
 	return e.runs[name]
 }

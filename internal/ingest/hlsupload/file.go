@@ -51,11 +51,15 @@ type file struct {
 	// predecessor is the previous file of the run if this server has just saved it, and otherwise nil.
 	predecessor      *file
 	hasMissedSection bool
+	isMeasured       bool // By the estimator of its rendition.
+	receivedAt       time.Time
+	// rendition is empty unless the run has renditions. index is then the media sequence number.
+	rendition string
 }
 
 // newFile describes the body of upload. Segments are opaque to the cluster, so MPEG-TS that cannot be parsed is accepted too.
 func newFile(name string, upload ingest.Upload) (*file, error) {
-	f := &file{fileName: parseFileName(name), upload: upload, timing: measureSegment(upload.Body)}
+	f := &file{fileName: parseFileName(name), upload: upload, receivedAt: time.Now(), timing: measureSegment(upload.Body)}
 	switch section, fragments, isMP4 := media.SplitMP4(upload.Body); {
 	case len(upload.Body) == 0:
 		return nil, api.NewInvalidRequest("file %.60q is empty, as with -hls_flags single_file; %s", name, byteRangeCause)
@@ -86,19 +90,23 @@ func (f *file) needsSection() bool {
 	return f.upload.ContentType == media.ContentTypeMP4 && !f.hasSection
 }
 
+// getRunID takes "" for a run with renditions.
 func (r *run) getRunID(filePattern string) metadata.RunID {
-	patternDigest := sha256.Sum256([]byte(filePattern))
-	return metadata.RunID{KeyHash: binary.BigEndian.Uint64(r.keyDigest[:]), Name: r.name, VariantHash: binary.BigEndian.Uint64(patternDigest[:])}
+	id := metadata.RunID{KeyHash: binary.BigEndian.Uint64(r.keyDigest[:]), Name: r.name}
+	if patternDigest := sha256.Sum256([]byte(filePattern)); filePattern != "" {
+		id.VariantHash = binary.BigEndian.Uint64(patternDigest[:])
+	}
+	return id
 }
 
 // saveFile saves f in the turn of own.
 func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest.Result, err error) {
-	receivedAt := time.Now()
 	r.waitForEarlierRuns(ctx)
 	startedAt := time.Now()
-	if f.listing, err = r.waitForListing(f.name, receivedAt); err != nil {
+	if f.listing, err = r.waitForListing(f.name, f.receivedAt); err != nil {
 		return result, err
 	}
+	r.offerFile(ctx, f, own)
 	var blockedTimer *time.Timer // Runs while the attempts hang or fail transiently.
 	var hasMissedPredecessor bool
 	err = r.submitInOrder(ctx, own, func(awaitsPredecessor bool) (err error) {
@@ -107,8 +115,11 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 				return err
 			}
 		}
-		if blockedTimer == nil {
-			blockedTimer = time.AfterFunc(blockedDelay, func() { r.addBlockedIndex(ctx, f.index) })
+		if err := r.assignRendition(ctx, f, own); err != nil {
+			return err
+		}
+		if index := f.index; blockedTimer == nil {
+			blockedTimer = time.AfterFunc(blockedDelay, func() { r.addBlockedIndex(ctx, index) })
 		}
 		result, err = r.submitFile(ctx, f, awaitsPredecessor)
 		if _, isTransient := getRetryDelay(err); !isTransient || isPredecessorMissing(err) || errors.Is(err, errSectionMissing) {
@@ -130,9 +141,9 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 		r.updateState(func() { r.interruptedIndex = new(f.index) })
 	case err == nil && result.Created:
 		r.updateState(func() {
-			r.lastSaved, r.interruptedIndex = &file{fileName: f.fileName, timing: f.timing, listing: f.listing}, nil
+			r.lastSaved[f.rendition], r.interruptedIndex = &file{fileName: f.fileName, timing: f.timing, listing: f.listing}, nil
 		})
-		if hasMissedPredecessor {
+		if hasMissedPredecessor && f.rendition == "" { // The stream's health counts the gaps of a rendition.
 			r.losses.reportLoss(ctx, r.getRunID(f.pattern), f.index-f.listing.unusedIndexCount, f.listing.position)
 		}
 	}
@@ -144,16 +155,20 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	upload := f.upload
 	upload.Index, upload.UnusedIndexCount = f.index, f.listing.unusedIndexCount
 	upload.Run.RunID = r.getRunID(f.pattern)
+	admit := r.admitFile
+	if f.rendition != "" {
+		admit = r.admitRenditionFile
+	}
 	var lastDuration time.Duration
 	r.readState(func() {
-		if r.lastSaved == nil {
+		if lastSaved := r.lastSaved[f.rendition]; lastSaved == nil {
 			f.isFirst = f.isFirst || f.listing.isOnlyFile
-		} else if r.lastSaved.index+1+upload.UnusedIndexCount == f.index {
-			f.predecessor = r.lastSaved
+		} else if lastSaved.index+1+upload.UnusedIndexCount == f.index {
+			f.predecessor = lastSaved
 		}
 		lastDuration, upload.Run.FollowsInterruption = r.listings.lastDuration, r.interruptedIndex != nil && *r.interruptedIndex < f.index
 	})
-	section, err := r.admitFile(ctx, f)
+	section, err := admit(ctx, f)
 	if err != nil {
 		return ingest.Result{}, err
 	} else if section != nil {
@@ -168,9 +183,9 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 		}
 	}
 	// After a gap in the indexes, only a playlist tells v10.ts of a second variant from a successor of v00.ts.
-	needsPredecessor := f.listing.playlist == "" && r.getRecord().Variant.Playlist != ""
+	needsPredecessor := f.rendition == "" && f.listing.playlist == "" && r.getRecord().Variant.Playlist != ""
 	upload.BroadcastID, upload.Run.AwaitsPredecessor = upload.Run.GetBroadcastPrefix(), (awaitsPredecessor && !f.isFirst) || (needsPredecessor && f.index != 0)
-	if f.listing.playlist == "" && f.predecessor == nil && !upload.Run.AwaitsPredecessor {
+	if f.rendition == "" && f.listing.playlist == "" && f.predecessor == nil && !upload.Run.AwaitsPredecessor {
 		if err := r.checkSkippedIndexes(ctx, f); err != nil {
 			return ingest.Result{}, err
 		}
@@ -178,9 +193,18 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	if upload.Duration = cmp.Or(f.listing.duration, f.estimateDuration(upload.Body, gap), lastDuration); upload.Duration != 0 {
 		upload.Duration = min(max(upload.Duration, media.MinSegmentDuration), media.MaxSegmentDuration)
 	}
+	if f.rendition != "" {
+		if err := r.declareRenditions(f, &upload); err != nil {
+			return ingest.Result{}, err
+		}
+	}
 	result, err := r.service.options.Ingest.UploadSegment(ctx, upload)
 	if !awaitsPredecessor && isPredecessorMissing(err) {
 		err = newUnlistedProblem(f.name)
+	} else if f.rendition == "" && len(r.getRecord().Renditions) > 0 && hasProblemType(err, api.ProblemInvalidRequest) {
+		if r.refreshRecord(ctx); r.getRecord().HasRenditions() {
+			err = errHasRenditions
+		}
 	}
 	return result, err
 }
@@ -188,8 +212,8 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 // estimateDuration returns the duration of segmentBody plus gap, or 0 if the media cannot be parsed.
 func (f *file) estimateDuration(segmentBody []byte, gap time.Duration) time.Duration {
 	timing := f.timing
-	if section, fragments, isMP4 := media.SplitMP4(segmentBody); isMP4 {
-		timing, _ = media.MeasureMP4(section, fragments)
+	if f.upload.ContentType == media.ContentTypeMP4 {
+		timing = media.MeasureSegment(segmentBody)
 	}
 	if timing.Duration == 0 {
 		return 0

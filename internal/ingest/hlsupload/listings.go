@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -15,6 +16,7 @@ const (
 	// playlist, or sends it only after the response, is delayed for a twentieth of the time.
 	listingRetryInterval = 20 * listingTimeout
 	maxListingCount      = 2 * maxTicketCount
+	maxPlaylistCount     = 2 * segment.MaxRenditionCount
 )
 
 // listing is one entry of a media playlist.
@@ -27,46 +29,71 @@ type listing struct {
 	// unusedIndexCount is the number of indexes between this file and the previous one of its playlist, as with -strftime.
 	unusedIndexCount uint64
 	// position is the number of earlier files in the playlist.
-	position   uint64
+	position uint64
+	// sequence is the media sequence number.
+	sequence   uint64
 	isOnlyFile bool
+	// isFinal is true for the last file of a playlist that has ended.
+	isFinal bool
 }
 
 // listings holds the recent playlist entries of one run.
 type listings struct {
-	entries             []listing
-	lastDuration        time.Duration
-	hasSeveralPlaylists bool
-	refusal             string
-	timedOutAt          time.Time
+	byPlaylist   map[string][]listing
+	lastDuration time.Duration
+	refusal      string
+	timedOutAt   time.Time
 }
 
-func (l *listings) findEntry(name string) int {
-	return slices.IndexFunc(l.entries, func(entry listing) bool { return entry.name == name })
+func findEntry(entries []listing, name string) int {
+	return slices.IndexFunc(entries, func(entry listing) bool { return entry.name == name })
 }
 
+// findListing returns zero if no playlist has the file.
+func (l *listings) findListing(name string) listing {
+	for _, entries := range l.byPlaylist {
+		if index := findEntry(entries, name); index >= 0 {
+			return entries[index]
+		}
+	}
+	return listing{}
+}
+
+func (l *listings) hasSeveralPlaylists() bool { return len(l.byPlaylist) > 1 }
+
+// addPlaylist takes a playlist with files.
 func (l *listings) addPlaylist(parsed playlist) {
-	l.refusal = cmp.Or(l.refusal, parsed.refusal)
+	name := parsed.files[0].playlist
+	entries := l.byPlaylist[name]
+	if l.refusal = cmp.Or(l.refusal, parsed.refusal); l.byPlaylist == nil {
+		l.byPlaylist = make(map[string][]listing)
+	} else if entries == nil && len(l.byPlaylist) >= maxPlaylistCount {
+		return
+	}
 	for _, listed := range parsed.files {
-		l.hasSeveralPlaylists = l.hasSeveralPlaylists || (len(l.entries) > 0 && l.entries[0].playlist != listed.playlist)
-		if index := l.findEntry(listed.name); index >= 0 { // Playlists can overtake each other.
-			known := &l.entries[index]
+		if index := findEntry(entries, listed.name); index >= 0 { // Playlists can overtake each other.
+			known := &entries[index]
 			known.isOnlyFile, known.unusedIndexCount = known.isOnlyFile || listed.isOnlyFile, max(known.unusedIndexCount, listed.unusedIndexCount)
 		} else {
-			l.entries = append(l.entries[max(len(l.entries)+1-maxListingCount, 0):], listed)
+			entries = append(entries[max(len(entries)+1-maxListingCount, 0):], listed)
 		}
 		l.lastDuration = cmp.Or(listed.duration, l.lastDuration)
 	}
+	l.byPlaylist[name] = entries
 }
 
 // waitForListing returns the playlist entry of a file, or zero if that is late. Only the entry tells how long the file's last frame lasts,
-// and which variant a name such as stream_10.ts has. So a run with several playlists saves no file without one.
+// and which variant a name such as stream_10.ts has. So a run with several playlists saves no file without one, unless the record knows its prefix.
 func (r *run) waitForListing(name string, startedAt time.Time) (listed listing, err error) {
-	isListed := func() bool { return r.listings.findEntry(name) >= 0 }
+	isListed := func() bool { return r.listings.findListing(name).playlist != "" }
 	if !r.waitUntil(startedAt.Add(listingTimeout), func() bool { return isListed() || time.Since(r.listings.timedOutAt) < listingRetryInterval }) {
 		r.updateState(func() { r.listings.timedOutAt = time.Now() })
 	}
-	if !r.waitUntil(startedAt.Add(reorderTimeout), func() bool { return isListed() || !r.listings.hasSeveralPlaylists }) {
-		return listed, newVariantProblem(name)
+	if !r.waitUntil(startedAt.Add(reorderTimeout), func() bool {
+		_, _, isMatched := matchFileName(r.record, name)
+		return isListed() || isMatched || !r.listings.hasSeveralPlaylists()
+	}) {
+		return listed, newUnlistedProblem(name)
 	}
 	return r.getListing(name)
 }
@@ -74,10 +101,8 @@ func (r *run) waitForListing(name string, startedAt time.Time) (listed listing, 
 // getListing returns the playlist entry of a file, or zero if none has arrived.
 func (r *run) getListing(name string) (listed listing, err error) {
 	r.readState(func() {
-		if r.listings.refusal != "" {
+		if listed = r.listings.findListing(name); r.listings.refusal != "" {
 			err = r.newRefusal(r.listings.refusal)
-		} else if index := r.listings.findEntry(name); index >= 0 {
-			listed = r.listings.entries[index]
 		}
 	})
 	return listed, err

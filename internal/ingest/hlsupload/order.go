@@ -25,13 +25,15 @@ const (
 // ticket makes the later requests of an encoder at this server wait.
 type ticket struct {
 	runName uint64
+	// rendition is empty unless the run is known to have renditions.
+	rendition string
 	// rank is 0 for an initialization section, and otherwise the index plus 1.
 	rank       uint64
 	isArriving bool
 }
 
 func (t *ticket) isBefore(other *ticket) bool {
-	return t.runName < other.runName || (t.runName == other.runName && t.rank < other.rank)
+	return t.runName < other.runName || (t.runName == other.runName && t.rendition == other.rendition && t.rank < other.rank)
 }
 
 func (e *encoder) addTicket(added *ticket) (err error) {

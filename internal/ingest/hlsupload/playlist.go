@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,10 +42,12 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 			if seconds, _, _ := strings.Cut(attributes, ","); strings.Contains(seconds, ".") {
 				next.duration, _ = time.ParseDuration(seconds + "s")
 			}
+		case tag == "#EXT-X-MEDIA-SEQUENCE":
+			next.sequence, _ = strconv.ParseUint(attributes, 10, 62) // A malformed number gives repeated indexes, which the owner refuses.
 		case tag == "#EXT-X-MAP":
 			_, uri, _ := strings.Cut(attributes, `URI="`)
 			uri, _, _ = strings.Cut(uri, `"`)
-			next.section = getBaseName(uri)
+			next.section = resolveName(name, uri)
 		case tag == "#EXT-X-KEY" && !strings.Contains(attributes, "METHOD=NONE"):
 			parsed.refusal = encryptionCause
 		case tag == "#EXT-X-BYTERANGE":
@@ -53,28 +56,28 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 			parsed.hasEnded = true
 		case isEntry && line != "" && line[0] != '#':
 			previous := next.fileName
-			next.fileName, next.unusedIndexCount, isEntry = parseFileName(getBaseName(line)), 0, false
+			next.fileName, next.unusedIndexCount, isEntry = parseFileName(resolveName(name, line)), 0, false
 			if next.pattern == previous.pattern && next.index > previous.index {
 				next.unusedIndexCount = next.index - previous.index - 1
 			}
 			parsed.files = append(parsed.files[max(len(parsed.files)+1-maxTicketCount, 0):], next)
-			next.position++
+			next.position, next.sequence = next.position+1, next.sequence+1
 		}
 	}
-	if len(parsed.files) == 1 {
-		parsed.files[0].isOnlyFile = true
+	if count := len(parsed.files); count > 0 {
+		parsed.files[count-1].isOnlyFile, parsed.files[count-1].isFinal = count == 1, parsed.hasEnded
 	}
 	return parsed, nil
 }
 
-// getBaseName returns a copy of the last path element of uri, or "" if no request can have that name.
-func getBaseName(uri string) string {
+// resolveName returns the last path element of uri in the directory of the playlist, or "" if no request can have that name.
+func resolveName(playlistName, uri string) string {
 	uri, _, _ = strings.Cut(uri, "?")
 	name, err := url.PathUnescape(path.Base(uri))
 	if err != nil || len(name) > maxFileNameBytes {
 		return ""
 	}
-	return strings.Clone(name)
+	return strings.Clone(path.Join(path.Dir(playlistName), name))
 }
 
 // applyPlaylist records the listings of parsed, and ends the run's broadcast after its last file if parsed has ended.
@@ -89,6 +92,11 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 	r.updateState(func() { r.listings.addPlaylist(parsed) })
 	if parsed.refusal != "" {
 		return r.refuseRun(ctx, parsed.refusal)
+	}
+	if err := r.offerPlaylist(ctx, last); err != nil {
+		return err
+	} else if r.getRecord().HasRenditions() {
+		return r.applyRenditionPlaylist(ctx, last, parsed.hasEnded)
 	}
 	if r.losses.recordPlaylist(ctx, last.index); !parsed.hasEnded {
 		return nil
@@ -105,18 +113,23 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 			r.refreshRecord(ctx)
 		}
 		pattern, record := last.pattern, r.getRecord()
-		if variant := record.Variant; variant.Playlist != "" && variant.Playlist != last.playlist {
+		if record.HasRenditions() {
+			return nil
+		} else if variant := record.Variant; variant.Playlist != "" && variant.Playlist != last.playlist {
 			if record.Refusal != "" {
 				return r.newRefusal(record.Refusal)
 			}
 			return newVariantProblem(last.playlist)
-		} else if variant.Playlist != "" || (variant.FilePattern != "" && strings.HasSuffix(pattern, variant.FilePattern)) { // -hls_base_url prefixes the listed names.
+		} else if variant.Playlist != "" || (variant.FilePattern != "" && strings.HasSuffix(pattern, path.Base(variant.FilePattern))) { // -hls_base_url prefixes the listed names.
 			pattern = variant.FilePattern
 		}
 		end = ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}
 		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, end, last.index)
 	})
-	if err == nil {
+	if err == nil && r.getRecord().HasRenditions() { // The other playlists have arrived meanwhile.
+		r.removeTicket(own)
+		return r.applyRenditionPlaylist(ctx, last, true)
+	} else if err == nil {
 		r.updateHints(ctx, func(record *metadata.EncoderRecord) { record.HasEnded = true })
 	}
 	if err == nil && !end.AwaitsPredecessor {

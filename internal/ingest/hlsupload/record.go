@@ -59,7 +59,7 @@ func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRec
 		} else if bytes.Equal(stored.KeyDigest, r.keyDigest[:]) {
 			next.WaitingRuns = slices.DeleteFunc(slices.Clone(stored.WaitingRuns), func(name uint64) bool { return name <= r.name })
 		}
-		next.Revision, next.Sections = stored.Revision, maps.Clone(next.Sections)
+		next.Revision, next.Sections, next.Renditions = stored.Revision, maps.Clone(next.Sections), slices.Clone(next.Renditions)
 		if err := change(&next); err != nil || (reflect.DeepEqual(next, stored) && !stored.NeedsRenewal()) {
 			return err
 		}
@@ -81,6 +81,24 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 		return metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
 	}
 	return r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+}
+
+// renewRecord keeps the record from expiring. After a failure, the next file tries again.
+func (r *run) renewRecord(ctx context.Context) {
+	if r.getRecord().NeedsRenewal() {
+		ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+		defer cancel()
+		_ = r.updateRecord(ctx, func(*metadata.EncoderRecord) error { return nil })
+	}
+}
+
+// updateInTurn is updateRecord for the changes that all variants make at once, which would otherwise conflict repeatedly.
+func (r *run) updateInTurn(ctx context.Context, change func(*metadata.EncoderRecord) error) error {
+	if err := r.variants.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.variants.turn.Release(1)
+	return r.updateRecord(ctx, change)
 }
 
 // refuseRun stores a cause for which all later files of the run are refused, and returns that refusal.

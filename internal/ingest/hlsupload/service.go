@@ -48,6 +48,8 @@ type Ingest interface {
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
 	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
+	ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.SegmentRecord, error)
+	ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error)
 }
 
 // Metadata is the part of *metadata.Client that the Service uses.
@@ -62,10 +64,12 @@ type Options struct {
 	Ingest          Ingest
 	Metadata        Metadata
 	MaxSegmentBytes int
-	UploadBudget    *requestbody.Budget
-	Uploads         *health.Tracker
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// MaxBitrateBps limits the measured bitrate of a rendition.
+	MaxBitrateBps int64
+	UploadBudget  *requestbody.Budget
+	Uploads       *health.Tracker
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 	// Latest, unless nil, is shared by the Services of one process. Run sets it, and sections that wait at an earlier Service move there.
 	Latest *atomic.Pointer[Service]
 }
@@ -167,6 +171,12 @@ func (s *Service) openRun(stream string, request *http.Request) (*run, error) {
 }
 
 func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) {
+	// A pattern cannot match the announcement of a file in a directory.
+	if name, isAnnouncement := strings.CutSuffix(request.PathValue("file"), "/arriving"); isAnnouncement && request.Method == http.MethodPost {
+		request.SetPathValue("file", name)
+		s.handleAnnouncement(writer, request)
+		return
+	}
 	// ffmpeg closes its socket right after the body, which cancels the request's context.
 	request = request.WithContext(context.WithoutCancel(request.Context()))
 	err := s.serveFile(writer, request)
@@ -200,8 +210,8 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 	source, err := s.openRun(stream, request)
 	switch extension := path.Ext(name); {
 	case err != nil:
-	case len(name) > maxFileNameBytes || strings.Contains(name, "/"):
-		err = api.NewInvalidRequest("file name is %.60q, expected at most %d bytes and no directory; a run has only one variant", name, maxFileNameBytes)
+	case len(name) > maxFileNameBytes:
+		err = api.NewInvalidRequest("file name is %.60q, expected at most %d bytes", name, maxFileNameBytes)
 	case extension == ".m3u8":
 		err = s.servePlaylist(writer, request, source)
 	case extension == ".ts", extension == ".m4s", extension == ".mp4":
@@ -298,6 +308,9 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 	own := &ticket{runName: source.name, isArriving: true}
 	if name := parseFileName(request.PathValue("file")); name.pattern != "" {
 		own.rank = name.index + 1
+	}
+	if rendition, index, found := matchFileName(source.getRecord(), request.PathValue("file")); found {
+		own.rendition, own.rank = rendition.Name, index+1
 	}
 	if err := source.addTicket(own); err != nil {
 		return err

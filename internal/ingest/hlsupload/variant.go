@@ -16,7 +16,6 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// These limits apply until the first file has selected the run's variant.
 const (
 	maxSectionCount = 16
 	maxSectionBytes = 2 * media.MaxInitializationBytes
@@ -25,7 +24,7 @@ const (
 var errSectionMissing = errors.New("the initialization section has not arrived")
 
 func newVariantProblem(fileName string) error {
-	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected one playlist whose file names differ only in their final number; remove -var_stream_map and -strftime", fileName)
+	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number, or a playlist with %%v in its name; remove -strftime", fileName)
 }
 
 func countSectionBytes(record metadata.EncoderRecord) (byteCount int) {
@@ -44,7 +43,7 @@ func (r *run) storeSection(ctx context.Context, fileName string, section []byte)
 			return nil
 		}
 		attempt, cancel := context.WithTimeout(ctx, arrivalTimeout)
-		err := r.updateRecord(attempt, func(record *metadata.EncoderRecord) error { return addSection(record, fileName, section) })
+		err := r.updateInTurn(attempt, func(record *metadata.EncoderRecord) error { return addSection(record, fileName, section) })
 		cancel()
 		if delay, isTransient := getRetryDelay(err); err != nil && (!isTransient || !timing.SleepFor(ctx, delay)) {
 			return err
@@ -60,10 +59,8 @@ func addSection(record *metadata.EncoderRecord, fileName string, section []byte)
 	case bytes.Equal(known, section):
 	case known != nil:
 		record.Refusal = describeReuse(fileName)
-	case lacksTrackOf(record.Variant, section):
-		record.Refusal = separateTracksCause
-	case record.Variant.FilePattern != "" || len(record.Sections) >= maxSectionCount || countSectionBytes(*record)+len(section) > maxSectionBytes:
-		return newVariantProblem(fileName)
+	case len(record.Sections) >= maxSectionCount || countSectionBytes(*record)+len(section) > maxSectionBytes:
+		return api.NewInvalidRequest("file %.60q exceeds the limit of %d initialization sections with %d bytes in all", fileName, maxSectionCount, maxSectionBytes)
 	case record.Sections == nil:
 		record.Sections = map[string][]byte{fileName: section}
 	default:
@@ -80,24 +77,23 @@ func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error
 		r.refreshRecord(ctx)
 		record = r.getRecord()
 	}
-	if record.Variant.FilePattern == "" && !f.isFirst {
+	if record.Variant.FilePattern == "" && !f.isFirst && !record.HasRenditions() {
 		r.recoverVariant(ctx, f)
 		record = r.getRecord()
 	}
-	if record.Variant.FilePattern == "" && record.Refusal == "" {
+	if record.Variant.FilePattern == "" && record.Refusal == "" && !record.HasRenditions() {
 		err := r.updateRecord(ctx, func(record *metadata.EncoderRecord) error { return selectVariant(record, f) })
 		if f.hasMissedSection = errors.Is(err, errSectionMissing); err != nil {
 			return nil, err
 		}
 		record = r.getRecord()
-	} else if record.NeedsRenewal() {
-		renewal, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
-		defer cancel()
-		_ = r.updateRecord(renewal, func(*metadata.EncoderRecord) error { return nil }) // The next file tries again.
 	}
+	r.renewRecord(ctx)
 	switch variant := record.Variant; {
 	case record.Refusal != "":
 		return nil, r.newRefusal(record.Refusal)
+	case record.HasRenditions():
+		return nil, errHasRenditions
 	case f.pattern != variant.FilePattern, f.listing.playlist != "" && variant.Playlist != "" && f.listing.playlist != variant.Playlist:
 		if lacksTrackOf(variant, f.upload.Body) {
 			return nil, r.refuseRun(ctx, separateTracksCause)
@@ -114,26 +110,21 @@ func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error
 }
 
 func selectVariant(record *metadata.EncoderRecord, f *file) error {
-	if record.Variant.FilePattern != "" {
+	if record.Variant.FilePattern != "" || record.HasRenditions() {
 		return nil
 	}
-	variant, sections := metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, map[string][]byte(nil)
+	variant, section := metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, []byte(nil)
 	if f.needsSection() {
 		if f.listing.section == "" && len(record.Sections) > 1 {
-			return newVariantProblem(f.name)
+			return newUnlistedProblem(f.name)
 		}
 		variant.Section = cmp.Or(slices.AppendSeq([]string{f.listing.section}, maps.Keys(record.Sections))...)
-		if sections = map[string][]byte{variant.Section: record.GetSection(variant.Section)}; sections[variant.Section] == nil {
+		if section = record.GetSection(variant.Section); section == nil {
 			return errSectionMissing
 		}
 	}
-	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(sections[variant.Section], f.upload.Body))
-	for _, section := range record.Sections {
-		if lacksTrackOf(variant, section) {
-			record.Refusal = separateTracksCause
-		}
-	}
-	record.Variant, record.Sections = variant, sections
+	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(section, f.upload.Body))
+	record.Variant = variant
 	return nil
 }
 
@@ -154,7 +145,7 @@ func (r *run) recoverVariant(ctx context.Context, f *file) {
 		sections = map[string][]byte{"": bytes.Clone(section)}
 	}
 	r.updateState(func() {
-		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists {
+		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists() {
 			r.record.Variant, r.record.Sections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, sections
 		}
 	})

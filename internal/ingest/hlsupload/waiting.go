@@ -83,7 +83,7 @@ func (r *run) enqueueRun(ctx context.Context) (metadata.EncoderRecord, error) {
 
 // updateHints applies change to the record of a run that has started.
 func (r *run) updateHints(ctx context.Context, change func(*metadata.EncoderRecord)) {
-	if r.getRecord().Variant.FilePattern == "" {
+	if record := r.getRecord(); record.Variant.FilePattern == "" && !record.HasRenditions() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalRecordTimeout)

@@ -65,10 +65,8 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 			isUndecided := func(other *rendition) bool { return other.track.IsVideo && len(other.main.frames) > 0 }
 			return mustDecide || r.track.IsVideo || !slices.ContainsFunc(g.renditions, isUndecided)
 		}
-	} else if isCut, isDecided := g.compareKeyframes(r, frame.PTS, frame.PTS-last.pts); !isDecided && !mustDecide {
-		return false
-	} else if !isCut {
-		return true
+	} else if isCut, isDecided := g.compareKeyframes(r, frame.PTS, frame.PTS-last.pts); !isDecided || !isCut {
+		return isDecided || mustDecide
 	}
 	// A rendition that has started an index early is not cut again, unless all have.
 	lowestNext, highestNext := r.nextIndex, r.nextIndex

@@ -1,0 +1,210 @@
+package hlsupload
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// maxDurationDifference is how far the durations of aligned segments can be apart. Audio ends at another frame.
+const maxDurationDifference = 500 * time.Millisecond
+
+// errHasRenditions repeats the attempt of a file that has assumed one variant.
+var errHasRenditions = errors.New("the run has several variants")
+
+// assignRendition makes f a file of its rendition, and stores that rendition's declaration, if the run has renditions.
+func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
+	if f.rendition == "" && f.listing.mayBeRendition() && r.getRecord().Variant.Playlist != f.listing.playlist && !r.getRecord().HasRenditions() {
+		if f.isFirst || f.listing.isOnlyFile {
+			if err := r.storeOffers(ctx); err != nil {
+				return err
+			}
+		} else if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
+			r.recoverRenditions(ctx)
+		}
+	}
+	record := r.getRecord()
+	if f.rendition != "" || !record.HasRenditions() {
+		return nil
+	}
+	variant, index, found := f.listing.describeVariant(), f.listing.sequence, f.listing.playlist != ""
+	if !found {
+		if variant, index, found = matchFileName(record, f.name); !found {
+			return newUnlistedProblem(f.name)
+		}
+		f.listing.section = variant.Section
+	}
+	if err := r.declareVariant(ctx, variant, f); err != nil {
+		return err
+	}
+	f.rendition, f.pattern, f.index, f.listing.unusedIndexCount, f.predecessor = variant.Name, "", index, 0, nil
+	f.isFirst = index == 0 || (f.isFirst && f.needsSection())
+	isInTurn := false
+	r.updateState(func() { isInTurn, own.rendition, own.rank = own.rendition != "", f.rendition, index+1 })
+	if !isInTurn {
+		r.waitForTurn(ctx, own, time.Now())
+	}
+	return nil
+}
+
+// recoverRenditions takes the renditions from the newest segment, if that is of the run. So a run continues at another
+// server while etcd is down, or has lost the record.
+func (r *run) recoverRenditions(ctx context.Context) {
+	if newest, found := r.findNewestUpload(ctx, ""); found {
+		r.updateState(func() {
+			r.record.Renditions = nil
+			for _, declared := range newest.Renditions.ListRenditions() {
+				r.record.Renditions = append(r.record.Renditions, metadata.EncoderRendition{Rendition: declared})
+			}
+		})
+	}
+}
+
+// findNewestUpload returns the newest segment of a rendition, if that is of the run.
+func (r *run) findNewestUpload(ctx context.Context, rendition string) (newest metadata.SegmentRecord, found bool) {
+	uploads, _ := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
+	for _, newest := range slices.Backward(uploads) {
+		if !newest.IsGap {
+			return newest, strings.HasPrefix(newest.BroadcastID, r.getRunID("").GetBroadcastPrefix()) && (rendition == "" || newest.GetRenditionName() == rendition)
+		}
+	}
+	return newest, false
+}
+
+// admitRenditionFile is admitFile for a file with a rendition.
+func (r *run) admitRenditionFile(ctx context.Context, f *file) (section []byte, err error) {
+	r.renewRecord(ctx)
+	if record := r.getRecord(); record.Refusal != "" {
+		return nil, r.newRefusal(record.Refusal)
+	}
+	return r.loadSection(ctx, f)
+}
+
+// loadSection returns the section that f lacks, if any.
+func (r *run) loadSection(ctx context.Context, f *file) ([]byte, error) {
+	getSection := func() (section []byte) {
+		r.readState(func() {
+			if section = r.record.Sections[f.listing.section]; section == nil {
+				section = r.variants.recoveredSections[f.rendition]
+			}
+		})
+		return section
+	}
+	if !f.needsSection() {
+		return nil, nil
+	} else if getSection() == nil {
+		r.refreshRecord(ctx)
+	}
+	if section := getSection(); section != nil {
+		return section, nil
+	} else if newest, found := r.findNewestUpload(ctx, f.rendition); found && f.rendition != "" {
+		saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, f.rendition, newest.Number)
+		if err != nil {
+			return nil, err
+		}
+		section, _, _ = media.SplitMP4(saved.Body)
+		r.updateState(func() { r.variants.recoveredSections[f.rendition] = bytes.Clone(section) })
+		return section, nil
+	}
+	return nil, errSectionMissing
+}
+
+// declareRenditions completes the upload of f. The bitrates are measured, because ffmpeg sends the same headers with all variants.
+func (r *run) declareRenditions(f *file, upload *ingest.Upload) (err error) {
+	var declared []segment.Rendition
+	r.updateState(func() {
+		for _, variant := range r.record.Renditions {
+			if variant.Name == f.rendition {
+				estimator, isKnown := r.variants.bitrates[f.rendition]
+				if !isKnown {
+					estimator = media.NewBitrateEstimator(variant.BitrateBps)
+				}
+				if !f.isMeasured {
+					f.upload.BitrateBps, f.isMeasured = estimator.AddSegment(len(upload.Body), upload.Duration), true
+				}
+				variant.BitrateBps, r.variants.bitrates[f.rendition] = f.upload.BitrateBps, estimator
+			}
+			if variant.BitrateBps = min(variant.BitrateBps, r.service.options.MaxBitrateBps); variant.BitrateBps > 0 {
+				declared = append(declared, variant.Rendition)
+			}
+		}
+	})
+	upload.Rendition, upload.BitrateBps = f.rendition, 0
+	upload.Renditions, err = segment.NewRenditions(declared)
+	return err
+}
+
+// applyRenditionPlaylist takes the last entry of a playlist. It ends the broadcast once every variant has ended.
+func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded bool) error {
+	if !hasEnded {
+		return r.checkAlignment(last)
+	}
+	name := last.getRenditionName()
+	own := &ticket{runName: r.name, rendition: name, rank: last.sequence + 2}
+	if err := r.addTicket(own); err != nil {
+		return err
+	}
+	defer r.removeTicket(own)
+	// The last file may be at another server, or have no rendition yet.
+	for startedAt := time.Now(); timing.SleepFor(ctx, predecessorPollInterval); {
+		r.waitForTurn(ctx, own, startedAt)
+		isPending := false
+		r.readState(func() {
+			isPending = slices.ContainsFunc(r.tickets, func(other *ticket) bool { return other.runName == r.name && other.rendition == "" && !other.isArriving })
+		})
+		if newest, found := r.findNewestUpload(ctx, name); (found && newest.Index >= last.sequence) || (!isPending && time.Since(startedAt) > 2*reorderTimeout) {
+			break
+		}
+	}
+	markEnd := func(record *metadata.EncoderRecord) {
+		if index := findRendition(record.Renditions, name); index >= 0 {
+			record.Renditions = slices.Clone(record.Renditions)
+			record.Renditions[index].EndIndex = last.sequence + 1
+		}
+	}
+	update, cancel := context.WithTimeout(ctx, reorderTimeout)
+	defer cancel()
+	if r.updateInTurn(update, func(record *metadata.EncoderRecord) error { markEnd(record); return nil }) != nil {
+		r.updateState(func() { markEnd(&r.record) }) // Without etcd, the run ends if all of its playlists reach this server.
+	}
+	var endIndex uint64
+	for _, variant := range r.getRecord().Renditions {
+		if endIndex = max(endIndex, variant.EndIndex); variant.EndIndex == 0 {
+			return nil
+		}
+	}
+	err := r.submitInOrder(ctx, own, func(bool) error {
+		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, ownership.RunFile{RunID: r.getRunID("")}, endIndex-1)
+	})
+	if err == nil {
+		r.updateHints(ctx, func(record *metadata.EncoderRecord) { record.HasEnded = true })
+	}
+	return err
+}
+
+// checkAlignment reports an entry whose duration differs in another playlist.
+func (r *run) checkAlignment(last listing) (err error) {
+	r.readState(func() {
+		for _, entries := range r.listings.byPlaylist {
+			for _, other := range entries {
+				if other.sequence == last.sequence && !other.isFinal && min(other.duration, last.duration) > 0 && (other.duration-last.duration).Abs() > maxDurationDifference {
+					err = cmp.Or(err, error(api.NewInvalidRequest("keyframes are not aligned: segment %d lasts %v in %.40q and %v in %.40q; %s",
+						last.sequence, last.duration, last.playlist, other.duration, other.playlist, api.AlignmentAdvice)))
+				}
+			}
+		}
+	})
+	return err
+}

@@ -1,0 +1,124 @@
+package streamlog_test
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/streamlog"
+)
+
+// variantSender sends the requests of one variant of -var_stream_map in real time. Its files differ from those of others only in a digit.
+type variantSender struct {
+	number, fileCount int
+	isMP4, isKilled   bool
+	delay, duration   time.Duration
+	// chooseServer gets the index of the file, and 0, 1 or 2 for the section, the file or the playlist. nil chooses server 0.
+	chooseServer func(index, request int) int
+}
+
+func (v variantSender) startRequests(c *hlsCluster) {
+	duration, extension, playlist := cmp.Or(v.duration, 2*time.Second), ".ts", "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:0\n"
+	send := func(index, request int, name, body string) {
+		server := 0
+		if v.chooseServer != nil {
+			server = v.chooseServer(index, request)
+		}
+		c.pending.Go(func() {
+			time.Sleep(v.delay + time.Duration(index+1)*duration + time.Duration(request)*time.Millisecond)
+			c.putFile(server, "1/"+name, body)
+		})
+	}
+	if section := fmt.Sprintf("init_%d.mp4", v.number); v.isMP4 {
+		extension, playlist = ".m4s", playlist+fmt.Sprintf("#EXT-X-MAP:URI=%q\n", section)
+		send(0, 0, section, formatBox("moov", string(rune('A'+v.number))))
+	}
+	for index := range v.fileCount {
+		name, body := fmt.Sprintf("v%d%d%s", v.number, index, extension), fmt.Sprint(v.number, ".", index)
+		if playlist += fmt.Sprintf("#EXTINF:%.1f,\n%s\n", duration.Seconds(), name); index == v.fileCount-1 && !v.isKilled {
+			playlist += "#EXT-X-ENDLIST\n"
+		}
+		if v.isMP4 {
+			body = formatBox("moof", body)
+		}
+		send(index, 1, name, body)
+		send(index, 2, fmt.Sprintf("v%d.m3u8", v.number), playlist)
+	}
+}
+
+// describeRendition is describeSaved for one rendition, with - for a gap.
+func (c *hlsCluster) describeRendition(name string) string {
+	var words []string
+	uploads, _ := c.GetService(3).ListRenditionUploads(c.t.Context(), streamlog.HLSTestStream, name)
+	for _, upload := range uploads {
+		saved, err := c.GetService(3).ReadRenditionSegment(c.t.Context(), streamlog.HLSTestStream, name, upload.Number)
+		if err != nil {
+			c.t.Fatal(err)
+		} else if saved.Discontinuity {
+			words = append(words, "|")
+		}
+		words = append(words, cmp.Or(boxHeader.ReplaceAllString(string(saved.Body), ""), "-"))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestVariantsBecomeRenditions(t *testing.T) {
+	repeatSender := func(count int, sender variantSender) (senders []variantSender) {
+		for sender.number = range count {
+			sender.delay = time.Duration(sender.number) * 70 * time.Millisecond
+			senders = append(senders, sender)
+		}
+		return senders
+	}
+	for name, test := range map[string]struct {
+		senders  []variantSender
+		prepare  func(*hlsCluster)
+		expected map[string]string
+		isLive   bool
+		// expectedCause is in each refusal.
+		expectedCause string
+	}{
+		"one server": {senders: repeatSender(3, variantSender{fileCount: 12}), expected: map[string]string{"v1": "1.0 1.1 1.2 1.3 1.4 1.5 1.6 1.7 1.8 1.9 1.10 1.11"}},
+		"eight of MP4 far from etcd": {senders: repeatSender(8, variantSender{fileCount: 3, isMP4: true}), prepare: func(c *hlsCluster) { c.etcdDelay = 100 * time.Millisecond },
+			expected: map[string]string{"v0": "A0.0 A0.1 A0.2", "v7": "H7.0 H7.1 H7.2"}},
+		"each request at another server": {senders: repeatSender(2, variantSender{fileCount: 3, isMP4: true, chooseServer: func(index, request int) int { return (index + request) % 4 }}),
+			expected: map[string]string{"v0": "A0.0 A0.1 A0.2", "v1": "B1.0 B1.1 B1.2"}},
+		"another server without etcd": {senders: repeatSender(2, variantSender{fileCount: 5, isMP4: true, chooseServer: func(index, _ int) int { return index / 3 }}),
+			prepare:  func(c *hlsCluster) { time.AfterFunc(7*time.Second, func() { c.isEtcdDown.Store(true) }) },
+			expected: map[string]string{"v0": "A0.0 A0.1 A0.2 A0.3 A0.4", "v1": "B1.0 B1.1 B1.2 B1.3 B1.4"}},
+		"one stops": {senders: []variantSender{{fileCount: 8}, {number: 1, fileCount: 2, isKilled: true}}, isLive: true,
+			expected: map[string]string{"v0": "0.0 0.1 0.2 0.3 0.4 0.5 0.6 0.7", "v1": "1.0 1.1 - - -"}},
+		"a late one": {senders: []variantSender{{fileCount: 4}, {number: 1, fileCount: 4, delay: 1500 * time.Millisecond}},
+			expected: map[string]string{"v0": "0.0 | - 0.1 0.2 0.3", "v1": "0.0 | 1.0 1.1 1.2 1.3"}},
+		"a ninth": {senders: repeatSender(9, variantSender{fileCount: 2}), expected: map[string]string{"v7": "7.0 7.1"}, expectedCause: "at most 8 renditions"},
+		"unaligned": {senders: []variantSender{{fileCount: 4}, {number: 1, fileCount: 3, duration: 2800 * time.Millisecond, delay: -time.Second / 2}},
+			expected: map[string]string{"v0": "0.0 0.1 0.2 0.3"}, expectedCause: "keyframes are not aligned"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHLSCluster(t, func(c *hlsCluster) {
+				if test.prepare != nil {
+					test.prepare(c)
+				}
+				for _, sender := range test.senders {
+					sender.startRequests(c)
+				}
+				c.pending.Wait()
+				time.Sleep(time.Second)
+				for rendition, expected := range test.expected {
+					if actual := c.describeRendition(rendition); actual != expected {
+						c.t.Errorf("rendition %s has %q, expected %q", rendition, actual, expected)
+					}
+				}
+				responses := c.responses.String()
+				if count := strings.Count(responses, `"detail"`); c.IsLive() != test.isLive || (count > 0) != (test.expectedCause != "") || (count > 0 && strings.Count(responses, test.expectedCause) != count) {
+					c.t.Errorf("live = %v with %d refusals, expected %v and only the cause %q", c.IsLive(), count, test.isLive, test.expectedCause)
+				}
+				if c.t.Failed() {
+					c.t.Log(responses)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,38 @@
+# Renditions from encoders
+
+The log needs a fixed list of renditions with the first upload, and one index for one media time. No encoder states either.
+
+## RTMP: where to cut
+
+| Option | Result |
+|---|---|
+| Each rendition cuts alone, and counts | One scene cut or loss shifts its indexes for good |
+| The first keyframe to arrive decides | No wait, but one rendition's scene cut gives all others a segment without a keyframe |
+| A fixed leader | The same for the leader's scene cuts, and for intervals of 2 and 4 s |
+| **A keyframe that all current tracks have** | Chosen. A due keyframe waits until the other tracks reach it: about one frame, and 0.5 s if one stalls |
+
+Only the last was built. The tracks are compared by presentation time, because their B-frames differ. Without a common keyframe for three targets the first track decides, so
+that one rendition stays correct; the owner sees the others' first frames and reports the error. The health needs no message from the ingress, and so covers every kind of publisher.
+
+A rendition that must end a segment early takes the next index early. Cutting the others there would have cost them a keyframe.
+
+A broadcast with one rendition bypasses all of this, and copies no frame.
+
+## RTMP: what to declare
+
+OBS's metadata has only the first track's bitrate, so the first 2 s are measured. That delays the start of a broadcast with renditions once.
+
+An audio-only rendition comes from a second audio track. Adding one to every ladder would store a rendition that nobody has asked for. Pairing audio track N with video track N would
+give OBS's VOD track to the second rendition.
+
+Debian has OBS 29, which lacks multitrack video, and conda-forge has no OBS. The JSON and the layout of the tags were read from OBS's source of December 2026. ffmpeg 9 was run.
+
+## ffmpeg's variants
+
+Seen with ffmpeg 5.1 and 9: each variant sends its file and then its playlist, up to 0.12 s after the first. Version 9 sent the master playlist only at the end if a variant had no stated bitrate, so it is ignored.
+The default names `s00.ts` and `s10.ts` do not separate variant and number, so the index is the media sequence number. The record keeps each prefix for a file whose playlist reaches another server.
+
+Treating every run as a list of one rendition would have been less code, but would change every existing ffmpeg broadcast. A run therefore has renditions from its second playlist on. That gives it another run ID,
+so the owner refuses a server that still assumes one variant, and no timeout attributes a file. The wait of 1 s only avoids the discontinuity of that change.
+
+An audio-only variant is often a few frames longer, and can then have one more file. The video renditions end with a gap. Dropping that file would hide a loss.
