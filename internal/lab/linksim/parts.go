@@ -4,7 +4,7 @@ package linksim
 // in parts is the concatenation of up to PartsPerSegment of them.
 const (
 	// PartsPerSegment parts of the default duration make a segment.
-	PartsPerSegment = 4
+	PartsPerSegment = 5
 	partFlag        = 1 << 31
 )
 
