@@ -447,7 +447,7 @@ func TestStreamedResponseEndsBeforeAnAnnouncedSwitch(t *testing.T) {
 	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
 		link := f.expectStatus(shapedJoinURL+"?parts=1&offset=0", http.StatusOK).next
 		time.Sleep(time.Millisecond)
-		switchAt := time.Now().Add(1700 * time.Millisecond)
+		switchAt := time.Now().Add(3*timeouts.PartDuration + timeouts.PathAllowance/2)
 		f.servers["a"].options.Raids.SetRaids(map[string]api.Raid{shapedStream: {To: "other", SwitchAt: switchAt}})
 		waitForReply := f.sendPartsRequest(link, fastLinkBps)
 		f.saveParts(3)

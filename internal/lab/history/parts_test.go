@@ -14,7 +14,10 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 )
 
-const testPartBytes = 100
+const (
+	testPartBytes = 100
+	lastTestPart  = linksim.PartsPerSegment - 1
+)
 
 // generateParts concatenates the given parts of the upload that normally has number.
 func generateParts(number uint64, parts ...int) (body []byte) {
@@ -30,13 +33,13 @@ func identifyTestPart(number uint64, part int) Content {
 	return IdentifyPart(generateParts(number, part))
 }
 
-// acknowledgeParts acknowledges the first count parts of the upload as number. The last of four is at second 2*number.
+// acknowledgeParts acknowledges the first count parts of the upload as number. The last of a segment is at second 2*number.
 func (s *scenario) acknowledgeParts(upload, number uint64, count int) {
 	for part := range count {
-		seconds := float64(2*number) - 0.5*float64(3-part)
+		seconds := float64(2*number) - 2.0/linksim.PartsPerSegment*float64(lastTestPart-part)
 		s.publisher.RecordUpload(Upload{
 			Timing: Timing{SentAt: getTime(seconds - 0.2), FinishedAt: getTime(seconds)}, Stream: testStream, BroadcastID: "first", Index: upload - 1,
-			Content: identifyTestPart(upload, part), IsInnerPart: part < 3, Status: http.StatusCreated, Number: number,
+			Content: identifyTestPart(upload, part), IsInnerPart: part < lastTestPart, Status: http.StatusCreated, Number: number,
 		})
 	}
 }
@@ -55,9 +58,9 @@ func TestPromisesOfParts(t *testing.T) {
 	// Segment 1 is whole, and only the first part of segment 2 is acknowledged.
 	newScript := func(finish func(s *scenario), exchanges ...Exchange) func(*scenario) {
 		return func(s *scenario) {
-			s.acknowledgeParts(1, 1, 4)
+			s.acknowledgeParts(1, 1, linksim.PartsPerSegment)
 			s.acknowledgeParts(2, 2, 1)
-			s.watchStream(ViewerInfo{}, 7, append([]Exchange{newPartDelivery(2.2, 1, 3)}, exchanges...)...)
+			s.watchStream(ViewerInfo{}, 7, append([]Exchange{newPartDelivery(2.2, 1, lastTestPart)}, exchanges...)...)
 			if finish != nil {
 				finish(s)
 			}
@@ -74,19 +77,19 @@ func TestPromisesOfParts(t *testing.T) {
 	// The last part of segment 2 is sent before segment 1 is whole at second 2.
 	newSaveScript := func(savedAt float64) func(*scenario) {
 		return func(s *scenario) {
-			s.acknowledgeParts(1, 1, 4)
+			s.acknowledgeParts(1, 1, linksim.PartsPerSegment)
 			s.publisher.RecordUpload(Upload{
 				Timing: Timing{SentAt: getTime(1), FinishedAt: getTime(savedAt)}, Stream: testStream, BroadcastID: "first", Index: 1,
-				Content: identifyTestPart(2, 3), Status: http.StatusCreated, Number: 2,
+				Content: identifyTestPart(2, lastTestPart), Status: http.StatusCreated, Number: 2,
 			})
 		}
 	}
 	threeParts := newEarlyEnd(3.6, 2, 2)
-	marked := modifyExchange(newPartDelivery(6.2, 3, 3), func(e *Exchange) { e.Gap, e.Discontinuity = Gap{2, 2}, true })
+	marked := modifyExchange(newPartDelivery(6.2, 3, lastTestPart), func(e *Exchange) { e.Gap, e.Discontinuity = Gap{2, 2}, true })
 	runScenarios(t, []scenarioTest{
 		{"sent while the broadcast starts", newSaveScript(3.9), nil},
 		{"saved late", newSaveScript(4), expectOne(ClauseSaveDelayed)},
-		{"parts, then the whole", newScript(fetchWhole(identifyTestPart(2, 3)), threeParts, newPartDelivery(4.1, 2, 3)), nil},
+		{"parts, then the whole", newScript(fetchWhole(identifyTestPart(2, lastTestPart)), threeParts, newPartDelivery(4.1, 2, lastTestPart)), nil},
 		{"abandoned with a marker", withFault(4, 5, true, newScript(fetchPart(9, 2, http.StatusOK, identifyTestPart(2, 2)), threeParts, marked)), nil},
 		{"fetch of a part that nobody had", newScript(fetchPart(9, 3, http.StatusGone, 0), threeParts), nil},
 		{"fetch before the delivery", newScript(fetchPart(3, 2, http.StatusNotFound, 0), threeParts), nil},
@@ -94,14 +97,14 @@ func TestPromisesOfParts(t *testing.T) {
 		{"acknowledged and lost", newScript(fetchPart(9, 0, http.StatusNotFound, 0)), expectOne(ClausePartLost)},
 		{"fetch unanswered", newScript(fetchPart(9, 0, http.StatusServiceUnavailable, 0)), expectOne(ClauseFetchUnanswered)},
 		{"closed without a delivered part", newScript(fetchWhole(identifyTestPart(2, 1)), threeParts), expectOne(ClausePartWithdrawn)},
-		{"whole of another upload", newScript(fetchWhole(identifyTestPart(7, 3)), threeParts), expectOne(ClauseWholeDiffers)},
+		{"whole of another upload", newScript(fetchWhole(identifyTestPart(7, lastTestPart)), threeParts), expectOne(ClauseWholeDiffers)},
 		{"part of another upload", newScript(fetchPart(9, 1, http.StatusOK, identifyTestPart(7, 1))), expectOne(ClausePartConflict)},
 		{"fetch gets another part", newScript(fetchPart(9, 1, http.StatusOK, identifyTestPart(2, 0))), expectOne(ClausePartConflict)},
 		{"part with two numbers", newScript(func(s *scenario) { s.acknowledgeParts(2, 3, 1) }), expectOne(ClauseRetryRenumbered)},
 		{"parts of an earlier segment", newScript(nil, newEarlyEnd(3, 1, 0)), expectOne(ClausePartOutOfOrder)},
 		{"parts without a marker", newScript(nil, threeParts, newEarlyEnd(5, 3, 0)), expectOne(ClausePartSkipped)},
 		{"abandoned without a marker", withFault(4, 5, true, newScript(nil, threeParts, modifyExchange(marked, func(e *Exchange) { e.Gap = Gap{} }))), expectOne(ClauseWrongGap)},
-		{"cut short without a discontinuity", newScript(nil, newPartDelivery(4, 2, 1), newPartDelivery(6.2, 3, 3)),
+		{"cut short without a discontinuity", newScript(nil, newPartDelivery(4, 2, 1), newPartDelivery(6.2, 3, lastTestPart)),
 			map[Clause]int{ClauseMissingDiscontinuity: 1, ClauseUploadDropped: 1}},
 	})
 }
@@ -112,7 +115,7 @@ func TestTransportJoinsStreamedResponses(t *testing.T) {
 		body    []byte
 		isWhole bool
 	}
-	whole := generateParts(2, 0, 1, 2, 3)
+	whole := generateParts(2, 0, 1, 2, 3, 4)
 	altered := slices.Clone(whole)
 	altered[150] ^= 1
 	for name, testCase := range map[string]struct {
@@ -131,7 +134,7 @@ func TestTransportJoinsStreamedResponses(t *testing.T) {
 	} {
 		recorder := NewRecorder(Options{})
 		viewer := recorder.NewViewer(ViewerInfo{ID: 1})
-		viewer.RecordExchange(modifyExchange(newPartDelivery(0, 1, 3), func(e *Exchange) { e.Timing = Timing{} }))
+		viewer.RecordExchange(modifyExchange(newPartDelivery(0, 1, lastTestPart), func(e *Exchange) { e.Timing = Timing{} }))
 		for _, sent := range testCase.replies {
 			request, _ := http.NewRequest(http.MethodGet, "http://"+testServer+"/v1/streams/news/live?after=1&parts=1"+testCase.query, nil)
 			response, err := viewer.WrapTransport(roundTripFunc(func(*http.Request) (*http.Response, error) {

@@ -18,7 +18,7 @@ func SplitPartIndex(index uint32) (segmentIndex uint32, part int, isPart bool) {
 	if index&partFlag == 0 {
 		return index, 0, false
 	}
-	return (index &^ partFlag) / PartsPerSegment, int(index % PartsPerSegment), true
+	return (index &^ partFlag) / PartsPerSegment, int((index &^ partFlag) % PartsPerSegment), true
 }
 
 // ParseFirstHeader returns the spec that the start of data states, even if data is shorter or longer than that body.
