@@ -37,8 +37,10 @@ awk '/^func Test/ { name = $2; sub(/\(.*/, "", name) } /^\tt\.Parallel\(\)/ { pr
   echo "test/deployment/run.sh '$run_directory/bitlark'"
   echo "'$run_directory/blackbox' local --binary '$run_directory/bitlark' --output-directory '$run_directory/run'" \
     "--seed 2 --duration 70s --viewers 40 --raid-viewers 0 --faults kill-owner,pause-owner"
+  echo "'$run_directory/blackbox' local --binary '$run_directory/bitlark' --output-directory '$run_directory/run-parts'" \
+    "--seed 1 --duration 45s --viewers 4 --raid-viewers 0 --parts --faults kill-owner"
 } | run_commands || {
-  echo "a test has failed; the history and the logs of the independent check are in $run_directory/run" >&2
+  echo "a test has failed; the history and the logs of the independent check are in $run_directory" >&2
   exit 1
 }
 rm -r "$run_directory"

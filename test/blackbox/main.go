@@ -62,7 +62,7 @@ func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
 	flags.DurationVar(&options.UploadStall, "upload-stall", 0, "delay of every 20th upload of the raided stream, which then sends its backlog at once")
 	flags.BoolVar(&options.EntersAtServers, "enter-at-servers", true, "make three viewers in four join from an entry list")
 	flags.BoolVar(&options.HasControlStream, "control-stream", false, "run only two equal streams with --viewers fast viewers each, and compare their lags")
-	flags.BoolVar(&options.HasParts, "parts", false, "add two streams that are published and watched in parts, at whose servers the faults aim")
+	flags.BoolVar(&options.HasParts, "parts", false, "add three streams that are published and watched in parts, one with renditions, at whose servers the faults aim")
 	flags.Func("adversaries", "kinds of viewers that disturb the raided stream, separated by commas: "+strings.Join(traffic.ListAdversaryNames(), ","),
 		func(list string) (err error) {
 			options.Adversaries, err = parseNames(list, traffic.ListAdversaryNames())

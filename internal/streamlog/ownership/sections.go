@@ -73,7 +73,8 @@ func (w *window) listSegmentEntries(number uint64, selector string) segmentEntri
 func lacksTarget(last metadata.SegmentRecord, multiplex metadata.Multiplex, target Target) bool {
 	index, _ := last.Renditions.FindIndex(target.Rendition)
 	tail := multiplex.Tails[index]
-	return multiplex.IsPending(index, target.Number) && !(target.IsPart && target.Number == tail.Number && target.PartIndex < tail.PartCount)
+	isSavedPart := target.IsPart && target.Number == tail.Number && target.PartIndex < tail.PartCount
+	return multiplex.IsPending(index, target.Number) && !isSavedPart
 }
 
 // isAbandoned reports whether target was unsaved in a rendition at the end of a range whose next position is known to be unused.

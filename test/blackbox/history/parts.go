@@ -16,6 +16,8 @@ const (
 type PartEvent struct {
 	Exchange
 	Part int `json:"part"`
+	// Rendition is empty on a stream without renditions. Index is the same in all of them.
+	Rendition string `json:"rendition,omitempty"`
 	// IsLast reports that the encoder has completed its segment with this part.
 	IsLast bool `json:"is_last,omitempty"`
 	// PartDigests divide a whole segment.

@@ -80,7 +80,13 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 		}
 	}
 	if options.HasParts {
-		load.partStreams = []*stream{{profile: "parts", segmentDuration: 2 * time.Second}, {profile: "long-parts", segmentDuration: 8 * time.Second}}
+		load.partStreams = []*stream{
+			{profile: "parts", segmentDuration: 2 * time.Second, renditions: []rendition{{bitrateRatio: 1}}},
+			{profile: "long-parts", segmentDuration: 8 * time.Second, renditions: []rendition{{bitrateRatio: 1}}},
+			{profile: "renditions", segmentDuration: 2 * time.Second, renditions: []rendition{
+				{name: "steady", bitrateRatio: 1}, {name: "lagging", bitrateRatio: 0.5, lag: 3 * time.Second}, {name: "stopping", bitrateRatio: 0.2, stops: true},
+			}},
+		}
 	}
 	if options.EntersAtServers {
 		if err := load.refreshEntryLists(ctx); err != nil {

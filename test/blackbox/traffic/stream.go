@@ -25,11 +25,24 @@ type stream struct {
 	usesGoClient bool
 	// retriesForever makes a stock publisher repeat an upload, once begun, beyond maxBacklog.
 	retriesForever bool
+	// renditions has one element without a name if a stream in parts has no renditions.
+	renditions []rendition
 	// interceptions passes an upload from a stock publisher to InterceptUpload.
 	interceptions chan *InterceptedUpload
 
 	mu       sync.Mutex // Guards segments.
 	segments []savedSegment
+}
+
+// rendition is the behavior of one output of an encoder.
+type rendition struct {
+	name string
+	// bitrateRatio is a share of Options.BitrateBps.
+	bitrateRatio float64
+	// lag delays every part.
+	lag time.Duration
+	// stops makes the output omit all after the first part of index 4 to the end of index 9, in every 15 indexes.
+	stops bool
 }
 
 type savedSegment struct {

@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
+// maxRenditionSaveTime is below the lag of the load's lagging rendition, so a save that waits for that one exceeds it.
+const maxRenditionSaveTime = 2 * time.Second
+
 type partID struct {
-	stream string
-	number uint64
-	part   int
+	stream, rendition string
+	number            uint64
+	part              int
 }
 
 // partValidator checks the promises of parts.
@@ -33,6 +37,7 @@ func (v *validator) validateParts() {
 		}
 	}
 	p.validateContent()
+	p.validateRenditions()
 	receipts := map[string][]*history.PartEvent{}
 	for _, e := range v.PartEvents {
 		switch e.Kind {
@@ -57,13 +62,29 @@ func (p partValidator) validateContent() {
 		if e.Kind == history.KindWholeSegment || e.Number == 0 || e.Digest == "" {
 			continue
 		}
-		id, content := partID{e.Stream, e.Number, e.Part}, streamDigest{e.Stream, e.Digest}
+		id, content := partID{e.Stream, e.Rendition, e.Number, e.Part}, streamDigest{e.Stream, e.Digest}
 		p.firstEvents[id], ids[content] = cmp.Or(p.firstEvents[id], e), cmp.Or(ids[content], id)
 		p.checkCondition(p.firstEvents[id].Digest == e.Digest, "parts/conflict", &e.Exchange, "part %d of number %d has two digests", e.Part, e.Number)
 		p.checkCondition(ids[content] == id, "parts/renumbered", &e.Exchange, "the same bytes are %v and %v", ids[content], id)
-		save, first := p.saves[content], p.findSave(partID{e.Stream, e.Number, 0})
-		p.checkCondition(save != nil && save.Part == e.Part && (first == nil || first.Index == save.Index), "parts/wrong-upload", &e.Exchange,
+		save, first := p.saves[content], p.findSave(partID{e.Stream, e.Rendition, e.Number, 0})
+		p.checkCondition(save != nil && save.Part == e.Part && save.Rendition == e.Rendition && (first == nil || first.Index == save.Index), "parts/wrong-upload", &e.Exchange,
 			"part %d of number %d is not that part of its segment's upload", e.Part, e.Number)
+	}
+}
+
+// validateRenditions checks that the renditions of a number have one index, and that no save waits for another rendition.
+func (p partValidator) validateRenditions() {
+	firstSaves := map[partID]*history.PartEvent{}
+	for _, e := range p.PartEvents {
+		if e.Kind != history.KindPartSave || e.Rendition == "" || e.Number == 0 {
+			continue
+		}
+		id := partID{stream: e.Stream, number: e.Number}
+		firstSaves[id] = cmp.Or(firstSaves[id], e)
+		p.checkCondition(firstSaves[id].Index == e.Index, "renditions/unaligned", &e.Exchange,
+			"number %d is index %d of %s and index %d of %s", e.Number, e.Index, e.Rendition, firstSaves[id].Index, firstSaves[id].Rendition)
+		p.checkExcusable(e.FinishedAt-e.StartedAt <= maxRenditionSaveTime, p.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt), "renditions/save-delayed",
+			&e.Exchange, "part %d of index %d of %s took %v", e.Part, e.Index, e.Rendition, e.FinishedAt-e.StartedAt)
 	}
 }
 
@@ -76,7 +97,7 @@ func (p partValidator) findSave(id partID) *history.PartEvent {
 
 // validateFetch checks that a part was durable when a client first had it.
 func (p partValidator) validateFetch(e *history.PartEvent) {
-	first := p.firstEvents[partID{e.Stream, e.Number, e.Part}]
+	first := p.firstEvents[partID{e.Stream, e.Rendition, e.Number, e.Part}]
 	if first == nil || first != e && (e.StartedAt < first.FinishedAt || e.FinishedAt > first.FinishedAt+windowDuration) {
 		return
 	}
@@ -88,11 +109,11 @@ func (p partValidator) validateFetch(e *history.PartEvent) {
 func (p partValidator) validateWhole(e *history.PartEvent) {
 	isEqual := len(e.PartDigests) > 0 && len(e.HeaderDefects) == 0
 	for part, digest := range e.PartDigests {
-		known, save := p.firstEvents[partID{e.Stream, e.Number, part}], p.saves[streamDigest{e.Stream, digest}]
-		isEqual = isEqual && (known == nil || known.Digest == digest) && save != nil && save.Part == part
+		known, save := p.firstEvents[partID{e.Stream, e.Rendition, e.Number, part}], p.saves[streamDigest{e.Stream, digest}]
+		isEqual = isEqual && (known == nil || known.Digest == digest) && save != nil && save.Part == part && save.Rendition == e.Rendition
 	}
 	p.checkCondition(isEqual, "parts/whole-differs", &e.Exchange, "number %d is not the concatenation of its parts %v", e.Number, e.HeaderDefects)
-	p.checkCondition(p.firstEvents[partID{e.Stream, e.Number, len(e.PartDigests)}] == nil, "parts/withdrawn", &e.Exchange,
+	p.checkCondition(p.firstEvents[partID{e.Stream, e.Rendition, e.Number, len(e.PartDigests)}] == nil, "parts/withdrawn", &e.Exchange,
 		"number %d ends after %d parts, but a client has had the next", e.Number, len(e.PartDigests))
 }
 

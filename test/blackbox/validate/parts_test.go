@@ -59,6 +59,16 @@ func (f *partFixture) closeSegmentEarly() {
 	f.PartEvents, f.wholes[2].PartDigests, f.receipts[30].Gap = append(f.PartEvents, f.wholes[2]), f.wholes[2].PartDigests[:1], ""
 }
 
+// addRendition names the rendition of all events, and returns the save of a part of segment 2 in another one.
+func (f *partFixture) addRendition() *history.PartEvent {
+	for _, e := range f.PartEvents {
+		e.Rendition = "high"
+	}
+	save := f.addEvent(history.KindPartSave, "encoder", 2, 0, 9)
+	save.Rendition, save.Digest = "low", "digest-low"
+	return save
+}
+
 func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		check          string
@@ -82,6 +92,10 @@ func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 		"short whole":        {"parts/withdrawn", func(f *partFixture) { f.wholes[2].PartDigests = f.wholes[2].PartDigests[:1] }},
 		"missing first part": {"parts/out-of-order", func(f *partFixture) { f.removeEvents(f.receipts[20]) }},
 		"repeated part":      {"parts/out-of-order", func(f *partFixture) { f.addEvent(history.KindPartReceipt, "viewer", 2, 0, 4.5) }},
+		"two renditions":     {"", func(f *partFixture) { f.addRendition() }},
+		"other index":        {"renditions/unaligned", func(f *partFixture) { f.addRendition().Index = 3 }},
+		"delayed rendition":  {"renditions/save-delayed", func(f *partFixture) { f.addRendition().StartedAt = 0 }},
+		"other rendition":    {"parts/wrong-upload", func(f *partFixture) { f.receipts[20].Digest = f.addRendition().Digest }},
 		"no gap":             {"parts/unmarked-skip", func(f *partFixture) { f.abandonSegment(); f.receipts[30].Gap = "" }},
 		"no discontinuity":   {"parts/unmarked-skip", func(f *partFixture) { f.closeSegmentEarly(); f.receipts[30].Discontinuity = false }},
 	} {
