@@ -1,4 +1,3 @@
-// Package web serves the watch page. All of its assets are embedded, so it works offline.
 package web
 
 import (

@@ -14,6 +14,7 @@ const PART_TIMEOUT_INTERVAL_MS = 10_000;
 /** For this long, a new broadcast continues the one that has ended. */
 const RESTART_WAIT_MS = 10_000;
 const RESTART_POLL_MS = 1_000;
+const BLOCKED_POLL_MS = 100;
 /** A buffer up to this long plays out after the end without a further request. */
 const MAX_UNCHECKED_SECONDS = 4;
 /** web.go has the same for the page's first request. */
@@ -67,6 +68,9 @@ export class LiveSource {
     try {
       await this.#readResponse(new Exchange(request, signal, this.#getTimeout()));
       this.#endedAt = Infinity;
+      while (this.#pipeline.isBlocked()) {
+        await sleepFor(BLOCKED_POLL_MS, signal);
+      }
     } catch (error) {
       this.#failedAt = performance.now();
       if (!(error instanceof StatusError) || error.response.status !== 410 || !this.#pipeline.getNextNumber()) {

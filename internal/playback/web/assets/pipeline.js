@@ -8,6 +8,7 @@ import { Transmuxer } from "./transmuxer.js";
 /** @import { Fragment } from "./transmuxer.js" */
 
 const FORWARD_BUFFER_SECONDS = 60;
+const MAX_OPERATION_COUNT = 200;
 const RETRY_INTERVAL_MS = 50;
 
 export class Pipeline {
@@ -71,6 +72,11 @@ export class Pipeline {
 
   hasRoom() {
     return this.#operationCount === 0 && this.getForwardSeconds() < FORWARD_BUFFER_SECONDS;
+  }
+
+  /** Whether the video element takes no media, as in a tab that has never been visible. */
+  isBlocked() {
+    return this.#operationCount > MAX_OPERATION_COUNT || this.getForwardSeconds() > FORWARD_BUFFER_SECONDS;
   }
 
   /** @param {Position} position Its offset lies within its segment, which must be the first. */

@@ -55,12 +55,7 @@ export class Player {
     video.addEventListener("seeking", () => this.#handleSeek());
     video.addEventListener("emptied", () => (this.#previousTime = 0));
     video.addEventListener("play", () => (this.#isPaused = false));
-    video.addEventListener("pause", () => {
-      if (video.readyState > HTMLMediaElement.HAVE_NOTHING && !video.error) {
-        this.#isPaused = true;
-        this.#leaveLiveEdge();
-      }
-    });
+    video.addEventListener("pause", () => video.readyState > HTMLMediaElement.HAVE_NOTHING && !video.error && this.#recordPause());
     video.addEventListener("error", () => this.#handleMediaError(video.error?.message ?? ""));
     setInterval(() => this.#checkPlayback(), TICK_INTERVAL_MS);
   }
@@ -152,7 +147,7 @@ export class Player {
       onReady: () => {
         this.#status = "";
         if (!this.#isPaused) {
-          this.#video.play().catch(() => {}); // If the browser forbids autoplay, the status is "Paused".
+          this.#video.play().catch((error) => error.name === "NotAllowedError" && this.#recordPause());
         }
       },
     });
@@ -282,6 +277,11 @@ export class Player {
     } else if (currentTime < this.#previousTime - SEEK_TOLERANCE_SECONDS) {
       this.#leaveLiveEdge();
     }
+  }
+
+  #recordPause() {
+    this.#isPaused = true;
+    this.#leaveLiveEdge();
   }
 
   #leaveLiveEdge() {
