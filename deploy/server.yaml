@@ -6,6 +6,9 @@ longitude: 0
 
 listen: :8081
 public-url: http://THIS_HOST:8081
+# With HTTPS, turn these on and open the port to broadcasters. Their handshakes then do not wait behind those of resuming viewers.
+# priority-listen: :8444
+# priority-url: https://THIS_HOST:8444
 peer-listen: :7071
 peer-address: THIS_HOST:7071
 # Give servers that can fail together one name, such as that of their machine or rack. The default is the host of peer-address.

@@ -61,7 +61,19 @@ func TestServerKeepsCapacityForViewersThatCouldNotReachIt(t *testing.T) {
 	})
 }
 
-func TestServerWithAnEmptyDiskKeepsCapacityForItsFormerViewers(t *testing.T) {
+func TestServerWithAnEmptyDiskTakesItsReserveFromTheFirstDirectoryNode(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.joinViewers("a", 88)
+		for _, reserveBps := range []int64{0, f.servers["a"].GetLoad().ViewerBps, 1} {
+			f.servers["b"].SetRestartReserveBps(reserveBps)
+		}
+		f.saveAfter(timeouts.FreshnessBound)
+		f.expectNoJoin(t, "b")
+	})
+}
+
+// No directory node has a report of its previous process.
+func TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.joinViewers("a", 88)
 		f.saveAfter(timeouts.FreshnessBound)

@@ -18,11 +18,15 @@ const (
 type restartReserve struct {
 	remainingBps int64
 	startedAt    time.Time
+	isKnown      bool
 }
 
 // SetRestartReserveBps keeps reserveBps, the last GetRestartReserveBps of the previous run, for displaced viewers.
+// Only the first rate above 0 counts: that from the server's disk, or else from a directory node.
 func (b *Budget) SetRestartReserveBps(reserveBps int64) {
-	b.restart = restartReserve{remainingBps: min(max(reserveBps, 0), b.capacityBps)}
+	if !b.restart.isKnown && reserveBps > 0 {
+		b.restart = restartReserve{remainingBps: min(reserveBps, b.capacityBps), isKnown: true}
+	}
 }
 
 // GetRestartReserveBps returns the rate of the viewers that would return after a restart, rounded up.

@@ -153,6 +153,9 @@ type fakeServer struct {
 	replicas            map[string]placement.ReplicaReport
 	freeBps             int64
 	refusedCount        uint64
+	admittedCount       uint64
+	viewerBps           int64
+	restartReserveBps   atomic.Int64
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
 	// openPaths has the paths of the requests whose bodies are being read.
@@ -203,9 +206,12 @@ func (s *fakeServer) GetLoad() (load placement.ServerLoad) {
 	s.waitWhilePaused()
 	s.updateState(func() {
 		load.NewViewerFreeBps, load.DisplacedFreeBps, load.RefusedCount = s.freeBps, s.freeBps, s.refusedCount
+		load.AdmittedCount, load.ViewerBps = s.admittedCount, s.viewerBps
 	})
 	return load
 }
+
+func (s *fakeServer) SetRestartReserveBps(reserveBps int64) { s.restartReserveBps.Store(reserveBps) }
 
 func (s *fakeServer) ListStreamLoads() map[string]placement.StreamLoad {
 	loads := make(map[string]placement.StreamLoad)

@@ -95,9 +95,11 @@ type Service struct {
 
 	// mutex serializes the calls of the policy that need it, and guards the fields below and the
 	// state of each session. A lookup takes it only to send a command.
-	mutex            sync.Mutex
-	policyRoster     *cluster.Roster
-	sessions         map[cluster.NodeID]*session
+	mutex        sync.Mutex
+	policyRoster *cluster.Roster
+	sessions     map[cluster.NodeID]*session
+	// formerSessions have ended, and the tokens of their servers' viewers may still be valid.
+	formerSessions   map[cluster.NodeID]*session
 	summaryTimes     map[string]time.Time // The newest summary's arrival, by region.
 	askedHoldSources map[cluster.NodeID]bool
 }
@@ -117,6 +119,7 @@ func New(options Options) *Service {
 		warm:              make(chan struct{}),
 		summariesReceived: make(chan struct{}),
 		sessions:          make(map[cluster.NodeID]*session),
+		formerSessions:    make(map[cluster.NodeID]*session),
 		summaryTimes:      make(map[string]time.Time),
 
 		ownHolds: admissionhold.NewTable(), heardHolds: admissionhold.NewTable(), knownHolds: admissionhold.NewTable(),

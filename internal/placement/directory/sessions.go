@@ -1,13 +1,16 @@
 package directory
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/directory/directorypb"
@@ -31,6 +34,17 @@ type session struct {
 
 func (s *session) isReporting(now time.Time) bool {
 	return now.Sub(s.reportedAt) < placement.ReportTimeout
+}
+
+// announceFormerViewers tells a server that has restarted since previous, which may be nil, what its
+// viewers need. Its own record of that is lost with its disk.
+func (s *session) announceFormerViewers(previous *session, load placement.ServerLoad) {
+	if previous != nil && previous.load.ViewerBps > 0 && load.AdmittedCount < previous.load.AdmittedCount {
+		select {
+		case s.commands <- &directorypb.Command{FormerViewerBps: previous.load.ViewerBps}:
+		default:
+		}
+	}
 }
 
 func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReportsServer) error {
@@ -98,6 +112,7 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	now := time.Now()
 	s.refreshRoster(now)
 	if report.Complete {
+		current.announceFormerViewers(cmp.Or(s.sessions[report.Server], s.formerSessions[report.Server]), report.Load)
 		s.sessions[report.Server] = current
 	} else if s.sessions[report.Server] != current {
 		return false
@@ -130,6 +145,7 @@ func (s *Service) recordCongestion(now time.Time) {
 
 // expireSessions counts planning rounds, so that a pause of this node expires no session. It requires s.mutex.
 func (s *Service) expireSessions(now time.Time) {
+	maps.DeleteFunc(s.formerSessions, func(_ cluster.NodeID, former *session) bool { return now.Sub(former.reportedAt) > token.Lifetime })
 	for server, current := range s.sessions {
 		if current.silentRoundCount++; current.silentRoundCount > int(placement.SessionTimeout/placement.PlanInterval) {
 			s.options.Logger.Warn("server stopped reporting", "server", server, "timeout", placement.SessionTimeout)
@@ -140,6 +156,7 @@ func (s *Service) expireSessions(now time.Time) {
 
 // removeSession requires s.mutex.
 func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
+	s.formerSessions[server] = &session{reportedAt: s.sessions[server].reportedAt, load: s.sessions[server].load}
 	delete(s.sessions, server)
 	s.options.Policy.RemoveServer(now, server)
 }

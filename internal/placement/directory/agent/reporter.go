@@ -37,6 +37,7 @@ type Hub interface {
 type Delivery interface {
 	GetLoad() placement.ServerLoad
 	ListStreamLoads() map[string]placement.StreamLoad
+	SetRestartReserveBps(reserveBps int64)
 }
 
 // sample is the state of the server at one instant. It is immutable.
@@ -180,6 +181,10 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 		}
 		if command.Location != nil {
 			r.executeCommand(command)
+			continue
+		}
+		if command.FormerViewerBps > 0 {
+			r.delivery.SetRestartReserveBps(command.FormerViewerBps)
 			continue
 		}
 		if r.heardAt.Store(new(time.Now())); command.Isolated {

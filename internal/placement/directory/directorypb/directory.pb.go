@@ -451,8 +451,10 @@ type Command struct {
 	AdmissionHolds *AdmissionHolds `protobuf:"bytes,6,opt,name=admission_holds,json=admissionHolds,proto3" json:"admission_holds,omitempty"`
 	// On a heartbeat: the result of Policy.GetStandbyShares, by region.
 	StandbyShares map[string]float64 `protobuf:"bytes,20,rep,name=standby_shares,json=standbyShares,proto3" json:"standby_shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If above 0, the command has no other field: the rate of the viewers in the last report of the server's previous process.
+	FormerViewerBps int64 `protobuf:"varint,21,opt,name=former_viewer_bps,json=formerViewerBps,proto3" json:"former_viewer_bps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -539,6 +541,13 @@ func (x *Command) GetStandbyShares() map[string]float64 {
 		return x.StandbyShares
 	}
 	return nil
+}
+
+func (x *Command) GetFormerViewerBps() int64 {
+	if x != nil {
+		return x.FormerViewerBps
+	}
+	return 0
 }
 
 type LocateRequest struct {
@@ -1563,7 +1572,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
-	"renditions\"\xb9\x03\n" +
+	"renditions\"\xe5\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
@@ -1572,7 +1581,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
 	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
-	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x1a@\n" +
+	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12*\n" +
+	"\x11former_viewer_bps\x18\x15 \x01(\x03R\x0fformerViewerBps\x1a@\n" +
 	"\x12StandbySharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +
