@@ -18,9 +18,10 @@ import (
 var adaptationDuration = flag.Duration("adaptation-duration", 0, "time at 3 Mbit/s in TestMeasureAdaptation; 0 skips it")
 
 const (
-	// shapedLinkBurstBytes is the size of one read, and shapedLinkBufferBytes that of a connection's receive buffer.
-	shapedLinkBurstBytes  = 3000
-	shapedLinkBufferBytes = 32 << 10
+	// shapedLinkReadBytes is the size of one read, and shapedLinkBufferBytes that of a connection's receive buffer.
+	// A buffer below the MSS of loopback would limit the rate.
+	shapedLinkReadBytes   = 3000
+	shapedLinkBufferBytes = 192 << 10
 	// linkChangeDuration is the length of each phase that follows a change of the link.
 	linkChangeDuration = 40 * time.Second
 )
@@ -32,14 +33,14 @@ type shapedConn struct {
 }
 
 func (c shapedConn) Read(buffer []byte) (int, error) {
-	length, err := c.Conn.Read(buffer[:min(len(buffer), shapedLinkBurstBytes)])
+	length, err := c.Conn.Read(buffer[:min(len(buffer), shapedLinkReadBytes)])
 	_ = c.link.WaitN(context.Background(), length) // length is within the burst.
 	return length, err
 }
 
 // startShapedLink returns the option that puts a browser's downloads from all nodes behind one link, and the setter of its rate.
 func startShapedLink(t *testing.T, c *testcluster.Cluster) (option chromedp.ExecAllocatorOption, setMbps func(float64)) {
-	link := rate.NewLimiter(rate.Inf, 4*shapedLinkBurstBytes)
+	link := rate.NewLimiter(rate.Inf, 10*shapedLinkReadBytes)
 	var rules []string
 	for _, id := range c.ListIDs("server", "directory") {
 		address := strings.TrimPrefix(c.GetNode(id).URL, "http://")
@@ -75,7 +76,8 @@ const freezeMeterScript = `{
   window.takeFreezeReport = () => {
     const now = performance.now();
     addPause(now);
-    const report = (shownAt ? "frozen for " + (frozenTime / 1000).toFixed(2) + " s" : "no frame") + ", ends at " + height + "p; " + changes.join(", ");
+    const report = (shownAt ? "frozen for " + (frozenTime / 1000).toFixed(2) + " s" : "no frame") + ", ends at " + height + "p; " + changes.join(", ") +
+      (window.hls ? "; estimate " + Math.round(hls.bandwidthEstimate) + " bit/s for " + hls.levels.map(({bitrate}) => bitrate) : "");
     [shownAt, frozenTime, startedAt, changes] = [shownAt && now, 0, now, []];
     return report;
   };
@@ -90,10 +92,11 @@ func TestMeasureAdaptation(t *testing.T) {
 		mbps     float64
 		duration time.Duration
 	}{{3, *adaptationDuration}, {12, linkChangeDuration}, {3, linkChangeDuration}}
+	seconds := int((*adaptationDuration + 3*linkChangeDuration).Seconds())
+	ladder := []ladderRung{encodeRung(t, seconds, 360, 6e6), encodeRung(t, seconds, 270, 2.5e6), encodeRung(t, seconds, 180, 0.8e6)}
 	for name, entry := range map[string]string{"hls.js": "/hls/show/index.m3u8", "hls.js-low-latency": "/hls/show/low-latency.m3u8", "page": "/watch/show"} {
 		t.Run(name, func(t *testing.T) {
-			seconds := int((*adaptationDuration + 3*linkChangeDuration).Seconds())
-			ladder := []ladderRung{encodeRung(t, seconds, 540, 6e6), encodeRung(t, seconds, 360, 2.5e6), encodeRung(t, seconds, 180, 0.8e6)}
+			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{})
 			link, setMbps := startShapedLink(t, c)
 			browser, pageURL := startBrowser(t, link), c.DirectoryURLs[1]+entry
