@@ -149,6 +149,10 @@ func (g *Group) WriteFrame(frame elementary.Frame) error {
 			if (hasJumped || (r.format != nil && r.format != frame.Format)) && track.IsVideo {
 				g.schedule.dueAt = min(g.schedule.dueAt, frame.PTS-alignmentTolerance)
 			}
+			// After a stop, the Segmenter would take the waiting audio for a period without video.
+			for r.IsAwaitingKeyframe() && len(r.audio.frames) > 0 && r.audio.frames[0].DTS < frame.DTS-maxAudioLead {
+				r.audio.takeFrame()
+			}
 			r.main.addFrame(frame)
 			r.lastDTS, r.maxPTS, r.seenAt, r.format = frame.DTS, max(r.maxPTS, frame.PTS), g.clock.newestVideo, frame.Format
 		}
