@@ -297,15 +297,20 @@ func TestPartsReserveADayOfPositions(t *testing.T) {
 	})
 }
 
-// measurePartLatencies publishes 30 s of parts in real time, with a stall of 1.5 s at 10 s. It returns the time from
-// each part's end to its acknowledgement.
-func measurePartLatencies(t *testing.T, roundTrip time.Duration) (latencies []time.Duration) {
-	const partsPerSegment, partCount = 8, 120
+func startDistantPair(t *testing.T, roundTrip time.Duration) *testCluster {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the delays of the connections.
 	c := startCluster(t, 2, 1)
 	latency := new(atomic.Int64)
 	latency.Store(int64(roundTrip / 2))
 	c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return addLatency(connection, latency) }
+	return c
+}
+
+// measurePartLatencies publishes 30 s of parts in real time, with a stall of 1.5 s at 10 s. It returns the time from
+// each part's end to its acknowledgement.
+func measurePartLatencies(t *testing.T, roundTrip time.Duration) (latencies []time.Duration) {
+	const partsPerSegment, partCount = 8, 120
+	c := startDistantPair(t, roundTrip)
 	latencies = make([]time.Duration, partCount)
 	var uploads sync.WaitGroup
 	for sequence := range partCount {

@@ -329,3 +329,74 @@ func TestNewVariantOfARunStartsABroadcastWithAllRenditions(t *testing.T) {
 		}
 	})
 }
+
+func TestNumberExpiresWithItsLastRendition(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 3)
+		server := c.servers[0]
+		// Rendition high lags by 18 s throughout, so every position is inside some number. The first index has none.
+		const lagCount, windowCount = 9, int(segment.WindowDuration / testSegmentDuration)
+		for index := range 2 * windowCount {
+			highIndex := max(index-lagCount, index/2)
+			if index == 0 || highIndex > max(index-1-lagCount, (index-1)/2) {
+				server.expectPartSaved(t, newRenditionUpload("high", highIndex), http.StatusCreated, uint64(highIndex+1))
+			}
+			server.publishRenditions(t, index, "low", "audio")
+			if oldest := highIndex - windowCount + 1; oldest >= lagCount {
+				server.expectRenditionBody(t, "high", uint64(oldest+1), "high"+string(makeBody("a", oldest)))
+			}
+		}
+		for _, rendition := range listTestRenditions() {
+			expectProblem(t, server.fetchRendition(rendition, fmt.Sprint(windowCount-3*lagCount)), http.StatusGone, api.ProblemSegmentExpired)
+		}
+		time.Sleep(2 * ownership.Retention)
+		if record := c.metadata.getRecord(testStream); !record.Retired {
+			t.Errorf("record = %+v, expected it retired", record)
+		}
+	})
+}
+
+func TestPendingNumbersAreBounded(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 2, 3).servers[0]
+		for index := range 50 {
+			server.expectPartSaved(t, newRenditionUpload("high", index), http.StatusCreated, uint64(index+1))
+		}
+		expectProblem(t, server.fetchRendition("low", "18"), http.StatusGone, api.ProblemRenditionGap)
+		server.expectPartSaved(t, newRenditionUpload("low", 18), http.StatusCreated, 19)
+	})
+}
+
+func TestEightRenditionsKeepUpWithADistantBackup(t *testing.T) {
+	const partsPerSegment, partCount = 8, 80
+	var declared []segment.Rendition
+	for index := range segment.MaxRenditionCount {
+		declared = append(declared, segment.Rendition{Name: fmt.Sprint("r", index), BitrateBps: testBitrateBps})
+	}
+	renditions, _ := segment.NewRenditions(declared)
+	for _, roundTrip := range []time.Duration{70 * time.Millisecond, 400 * time.Millisecond} {
+		runInBubble(t, func(t *testing.T) {
+			c := startDistantPair(t, roundTrip)
+			latencies := make([]time.Duration, partCount*len(declared))
+			var uploads sync.WaitGroup
+			for position := range latencies { // The renditions take turns, so no two parts arrive together.
+				sequence := position / len(declared)
+				request := convertToRendition(newPartUpload(sequence/partsPerSegment, sequence%partsPerSegment), declared[position%len(declared)].Name)
+				request.Header.Set(api.HeaderRenditions, renditions.String())
+				request.Header.Set(api.HeaderLastPart, fmt.Sprint(sequence%partsPerSegment == partsPerSegment-1))
+				uploads.Go(func() {
+					startedAt := time.Now()
+					c.servers[0].expectPartSaved(t, request, http.StatusCreated, uint64(1+sequence/partsPerSegment))
+					latencies[position] = time.Since(startedAt)
+				})
+				time.Sleep(testPartDuration / time.Duration(len(declared)))
+			}
+			uploads.Wait()
+			steady := slices.Sorted(slices.Values(latencies[len(latencies)/2:]))
+			t.Logf("round trip %v: median %v, maximum %v", roundTrip, steady[len(steady)/2], steady[len(steady)-1])
+			if steady[len(steady)-1] > 3*roundTrip {
+				t.Errorf("the longest latency is %v, expected at most 3 round trips of %v", steady[len(steady)-1], roundTrip)
+			}
+		})
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/devcluster"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -40,7 +41,7 @@ func BenchmarkIngestLoad(b *testing.B) {
 	for _, streamCount := range []int{100, 500, 1000} {
 		b.Run(fmt.Sprintf("streams=%d", streamCount), func(b *testing.B) {
 			for b.Loop() {
-				measureIngestLoad(b, streamCount, 0)
+				measureIngestLoad(b, streamCount, 0, segment.Renditions{})
 			}
 		})
 	}
@@ -51,14 +52,30 @@ func BenchmarkIngestParts(b *testing.B) {
 	for _, partCount := range []int{0, 4, 8, 10} {
 		b.Run(fmt.Sprintf("parts=%d", partCount), func(b *testing.B) {
 			for b.Loop() {
-				measureIngestLoad(b, 100, partCount)
+				measureIngestLoad(b, 100, partCount, segment.Renditions{})
+			}
+		})
+	}
+}
+
+// BenchmarkIngestRenditions is BenchmarkIngestParts with 4 parts, whose 6 Mbit/s are divided among 3 or 8 renditions.
+func BenchmarkIngestRenditions(b *testing.B) {
+	for _, renditionCount := range []int{3, segment.MaxRenditionCount} {
+		var declared []segment.Rendition
+		for index := range renditionCount {
+			declared = append(declared, segment.Rendition{Name: fmt.Sprint("r", index), BitrateBps: 6_000_000 / int64(renditionCount)})
+		}
+		renditions, _ := segment.NewRenditions(declared) // The list is valid.
+		b.Run(fmt.Sprintf("renditions=%d", renditionCount), func(b *testing.B) {
+			for b.Loop() {
+				measureIngestLoad(b, 100, 4, renditions)
 			}
 		})
 	}
 }
 
 // measureIngestLoad uploads whole segments if partCount is 0.
-func measureIngestLoad(b *testing.B, streamCount, partCount int) {
+func measureIngestLoad(b *testing.B, streamCount, partCount int, renditions segment.Renditions) {
 	c := testcluster.Start(b, testcluster.Options{ServersPerRegion: 1})
 	defer c.StopCluster()
 	servers := c.ListNodes(cluster.RoleServer, cluster.AllRegions)
@@ -72,15 +89,16 @@ func measureIngestLoad(b *testing.B, streamCount, partCount int) {
 	for index := range keys {
 		keys[index] = c.CreateKey(fmt.Sprintf("stream-%d", index))
 	}
-	uploadCount := max(partCount, 1)
-	payload := make([]byte, ingestSegmentBytes/uploadCount)
+	uploadCount, renditionCount := max(partCount, 1), max(renditions.GetCount(), 1)
+	payload := make([]byte, ingestSegmentBytes/uploadCount/renditionCount)
 	rand.Read(payload)
 
 	var latencies eventLog[time.Duration]
 	var publishers sync.WaitGroup
 	var attemptCount atomic.Int64
 	startedAt, startCPUSeconds := time.Now(), sumMetric("process_cpu_seconds_total")
-	for streamIndex, key := range keys {
+	for publisherIndex := range streamCount * renditionCount {
+		streamIndex, rendition := publisherIndex/renditionCount, segment.RenditionRef{Renditions: renditions, RenditionIndex: publisherIndex % renditionCount}
 		publishers.Go(func() {
 			httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: api.MaxPartsInFlight}}
 			defer httpClient.CloseIdleConnections()
@@ -94,7 +112,7 @@ func measureIngestLoad(b *testing.B, streamCount, partCount int) {
 				uploads.Go(func() error {
 					err := errIngestUnavailable
 					for ; errors.Is(err, errIngestUnavailable) && time.Since(startedAt) < ingestLoadTimeout; attemptCount.Add(1) {
-						err = uploadIngestPayload(httpClient, servers[streamIndex%len(servers)], streamIndex, key, sequence, partCount, payload)
+						err = uploadIngestPayload(httpClient, servers[streamIndex%len(servers)], streamIndex, keys[streamIndex], rendition, sequence, partCount, payload)
 					}
 					latencies.appendEvent(time.Since(scheduledAt))
 					return err
@@ -124,7 +142,7 @@ func measureIngestLoad(b *testing.B, streamCount, partCount int) {
 }
 
 // uploadIngestPayload uploads payload with a unique prefix, and checks the number that it gets. sequence counts the uploads of the stream.
-func uploadIngestPayload(httpClient *http.Client, server devcluster.Node, streamIndex int, key string, sequence, partCount int, payload []byte) error {
+func uploadIngestPayload(httpClient *http.Client, server devcluster.Node, streamIndex int, key string, rendition segment.RenditionRef, sequence, partCount int, payload []byte) error {
 	index := sequence / max(partCount, 1)
 	prefix := binary.BigEndian.AppendUint64(nil, uint64(streamIndex<<32+sequence))
 	url := fmt.Sprintf("%s/v1/streams/stream-%d/broadcasts/a/segments/%d", server.URL, streamIndex, index)
@@ -136,6 +154,10 @@ func uploadIngestPayload(httpClient *http.Client, server devcluster.Node, stream
 		request.URL.Path += fmt.Sprint("/parts/", sequence%partCount)
 		request.Header.Set(api.HeaderDuration, fmt.Sprint(ingestSegmentInterval.Seconds()/float64(partCount)))
 		request.Header.Set(api.HeaderLastPart, fmt.Sprint(sequence%partCount == partCount-1))
+	}
+	if name := rendition.GetRenditionName(); name != "" {
+		request.URL.RawQuery = api.QueryRendition + "=" + name
+		request.Header.Set(api.HeaderRenditions, rendition.Renditions.String())
 	}
 	request.ContentLength = int64(len(payload))
 	request.Header.Set("Authorization", "Bearer "+key)

@@ -34,9 +34,6 @@ func (q *requestQueue) startMultiplexedEntry(first *queuedRequest, isEnding bool
 func (q *requestQueue) buildMultiplexedEntry(first *queuedRequest, isEnding bool) (record metadata.SegmentRecord, body []byte) {
 	s := q.stream
 	m := newMultiplexer(s, first)
-	if len(m.record.Multiplex.Pending) > maxPendingCount {
-		m.closeRenditions(func(index int) bool { return m.record.Multiplex.IsPending(index, m.record.Multiplex.Pending[0].Number) })
-	}
 	if first != nil {
 		m.addUpload(first)
 		for _, request := range q.queued {
@@ -77,18 +74,21 @@ func (m *multiplexer) offerUpload(request *queuedRequest) {
 	m.addUpload(request)
 }
 
-// addUpload gives the rendition of request its section. That has request, unless the rendition must first close a lower number.
+// addUpload gives the rendition of request its section. That has request, unless a lower number must be closed first.
 func (m *multiplexer) addUpload(request *queuedRequest) {
 	q, a, multiplex := &m.stream.requests, &m.stream.appender, m.record.Multiplex
 	index, _ := m.record.Renditions.FindIndex(request.Rendition)
-	if m.isDecided[index] {
-		return
-	}
 	if multiplex.FindNextPending(index) == nil {
+		if len(multiplex.Pending) >= maxPendingCount {
+			m.closeRenditions(func(other int) bool { return multiplex.IsPending(other, multiplex.Pending[0].Number) })
+			m.isDecided[index] = true
+			return
+		}
 		m.beginNumber(&request.Request)
 	}
 	switch next := multiplex.FindNextPending(index); {
 	case request.Index < next.Index: // Another rendition has skipped the index in this entry.
+		m.isDecided[index] = true
 		return
 	case request.Index > next.Index:
 		m.closeRendition(index)

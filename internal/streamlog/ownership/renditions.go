@@ -20,7 +20,7 @@ const (
 	// and it has saved nothing in that time. One that still saves gets laggingRenditionTimeout.
 	silentRenditionTimeout  = publisherFailoverTime
 	laggingRenditionTimeout = maxBurst + 5*time.Second
-	// maxPendingCount bounds the size of an entry's header. The oldest number is closed first above it.
+	// maxPendingCount bounds the size of an entry's header. A further number begins after the oldest is closed.
 	maxPendingCount = 32
 	// saveJitter is the delay of a save, after the duration of its media, that counts as a stall of the whole broadcast.
 	saveJitter = 1500 * time.Millisecond
