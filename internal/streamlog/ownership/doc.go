@@ -35,6 +35,8 @@
 //  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go).
 //     In a cluster of one domain, each server counts as a domain.
 //
+// With renditions, an entry has a section of each that advances (metadata.Multiplex, multiplexer.go). The invariants hold for each.
+//
 // # Structure
 //
 // The state of a stream is level-triggered: handlers record facts, and stream.advanceState starts what the facts

@@ -24,6 +24,9 @@ type mutation struct {
 // modelViolation selects the exhaustive model of parts in place of the schedules.
 const modelViolation = "model of parts"
 
+// renditionRulePrefix starts a rule that only the schedules with renditions exercise. The other rules skip those schedules.
+const renditionRulePrefix = "renditions: "
+
 func listMutations() []mutation {
 	const anySafetyViolation = "two contents|two numbers|false proof|false absence|false rejection|early expiry"
 	return []mutation{
@@ -86,14 +89,14 @@ func listMutations() []mutation {
 		{"model: raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", modelViolation},
 		{"model: name the newest segment of a resolved range", "proof.go", "number = max(number, r.GetLastWholeNumber())", "", modelViolation},
 		{"model: take down all positions", "takedown.go", "max(record.Ceiling+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
-		{"abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", anySafetyViolation},
-		{"continue the pending numbers after a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1", "s.tail.Epoch != s.record.Epoch", "unmarked gap|no progress"},
-		{"give each rendition the index of its number", "multiplexer.go", "case request.Index > next.Index:", "case false:", "unaligned renditions"},
-		{"batch only the parts of one rendition", "parts.go", "request.Rendition == record.GetRenditionName() && ", "", "unaligned renditions|two contents"},
-		{"mark the successor of a gap", "multiplexer.go", "hasLostContent || previous.IsGap || previous.IsClosedShort()", "false", "unmarked gap"},
-		{"match a retry in its own rendition", "requests.go", "w.sections.listSections(number, request.Rendition)", `w.sections.listSections(number, "")`, "false rejection"},
-		{"await a saved part of no pending number", "sections.go", "target.PartIndex < tail.PartCount", "false", "false absence|early expiry"},
-		{"abandon no number that a later range may close", "sections.go", " && isDiscontinued(s.record, r)", "", "false absence|early expiry"},
+		{renditionRulePrefix + "abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", anySafetyViolation},
+		{renditionRulePrefix + "continue the pending numbers after a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1", "s.tail.Epoch != s.record.Epoch", "unmarked gap|no progress"},
+		{renditionRulePrefix + "give each rendition the index of its number", "multiplexer.go", "case request.Index > next.Index:", "case false:", "unaligned renditions"},
+		{renditionRulePrefix + "batch only the parts of one rendition", "parts.go", "request.Rendition == record.GetRenditionName() && ", "", "unaligned renditions|two contents"},
+		{renditionRulePrefix + "mark the successor of a gap", "multiplexer.go", "hasLostContent || previous.IsGap || previous.IsClosedShort()", "false", "unmarked gap"},
+		{renditionRulePrefix + "match a retry in its own rendition", "requests.go", "w.sections.listSections(number, request.Rendition)", `w.sections.listSections(number, "")`, "false rejection"},
+		{renditionRulePrefix + "never deny a saved part of a pending number", "sections.go", "target.PartIndex < tail.PartCount", "false", "false absence|early expiry"},
+		{renditionRulePrefix + "abandon no number that a later range may close", "sections.go", " && isDiscontinued(s.record, r)", "", "false absence|early expiry"},
 		{"model: abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", modelViolation},
 		{"model: prove no rendition below a discontinued range", "proof.go", " && !slices.ContainsFunc(record.Ranges, mayHaveClosedMore)",
 			" && !slices.ContainsFunc(record.Ranges[:0], mayHaveClosedMore)", modelViolation},
@@ -115,7 +118,7 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 			t.Parallel()
 			var output []byte
 			for _, scheduleCount := range []int{20, 200, 1500, 5000} { // Most mutants fail early, but only in one kind of schedule.
-				output = simulateMutant(t, m.file, strings.Replace(string(source), m.original, m.replacement, 1), m.violation, scheduleCount)
+				output = simulateMutant(t, m, strings.Replace(string(source), m.original, m.replacement, 1), scheduleCount)
 				if report := regexp.MustCompile("VIOLATION: (" + m.violation + ").*").Find(output); report != nil {
 					t.Logf("%s; %s", report, regexp.MustCompile(`-seed=\d+`).Find(output))
 					return
@@ -126,11 +129,11 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 	}
 }
 
-// simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of file, and
+// simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of m.file, and
 // returns the output. A mutant may also break other rules, so the run continues until a report
-// matches violation.
-func simulateMutant(t *testing.T, file, source, violation string, scheduleCount int) []byte {
-	directory := t.TempDir()
+// matches m.violation.
+func simulateMutant(t *testing.T, m mutation, source string, scheduleCount int) []byte {
+	directory, file, violation := t.TempDir(), m.file, m.violation
 	mutantPath, overlayPath := filepath.Join(directory, file), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{file: mutantPath}})
 	if err != nil {
@@ -141,11 +144,13 @@ func simulateMutant(t *testing.T, file, source, violation string, scheduleCount 
 			t.Fatal(err)
 		}
 	}
-	tests := "Schedules|AfterAJump"
+	tests, skippedTests := "Schedules|AfterAJump", "RenditionSchedules"
 	if violation == modelViolation {
 		tests = "ModelOfParts"
+	} else if strings.HasPrefix(m.rule, renditionRulePrefix) {
+		tests, skippedTests = skippedTests, ""
 	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", tests, "-failfast", ".",
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", tests, "-skip", skippedTests, "-failfast", ".",
 		fmt.Sprint("-schedules=", scheduleCount), "-violation=^("+violation+")")
 	output, _ := command.CombinedOutput() // The caller expects a failure, and checks its text.
 	return output
