@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/events"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
@@ -97,6 +101,31 @@ func (f *embeddedFleet) startClient(ctx context.Context, self cluster.Member) (*
 	return client, network
 }
 
+// startFeed runs the event feed of the directory node self.
+func (f *embeddedFleet) startFeed(ctx context.Context, self cluster.Member, client *metadata.Client) {
+	feed := events.NewFeed(events.Options{Self: self.ID, Roster: client, Store: client.EventStore, Logger: slog.Default()})
+	f.startService(ctx, func(ctx context.Context) error {
+		if client.WaitForRegistration(ctx) != nil {
+			return nil //nolint:nilerr // The benchmark has ended.
+		}
+		return feed.Run(ctx)
+	})
+}
+
+// waitForEventCount reports how long the feed takes to have expectedCount events.
+func (f *embeddedFleet) waitForEventCount(client *metadata.Client, expectedCount int) {
+	startedAt := time.Now()
+	testwait.WaitUntil(f.b, fleetTimeout, func() error {
+		page, err := client.ReadEvents(f.b.Context(), api.CursorLatest, 1)
+		_, offset, _ := strings.Cut(page.Next, "-")
+		if eventCount, _ := strconv.Atoi(offset); eventCount < expectedCount {
+			return errors.Join(err, fmt.Errorf("the feed has %d events, expected %d", eventCount, expectedCount))
+		}
+		return nil
+	})
+	f.b.ReportMetric(time.Since(startedAt).Seconds(), "feed-lag-s")
+}
+
 func (f *embeddedFleet) waitForRosters(clients []*metadata.Client, members []cluster.Member) {
 	for _, client := range clients {
 		testwait.WaitUntil(f.b, fleetTimeout, func() error {
@@ -116,6 +145,7 @@ func (f *embeddedFleet) measureEtcd(run func()) {
 		node := f.GetNode(etcdID)
 		return map[string]float64{
 			"etcd-cpu-s":     readNodeMetric(f.b, node, "process_cpu_seconds_total"),
+			"key-writes":     readNodeMetric(f.b, node, "etcd_mvcc_put_total") + readNodeMetric(f.b, node, "etcd_mvcc_delete_total"),
 			"key-reads":      readNodeMetric(f.b, node, "etcd_mvcc_range_total"),
 			"log-entries":    readNodeMetric(f.b, node, "etcd_server_proposals_committed_total"),
 			"sent-messages":  readNodeMetric(f.b, node, "grpc_server_msg_sent_total"),
@@ -244,12 +274,14 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 		client, _ := f.startClient(ctx, member)
 		observer := &takeoverObserver{make(map[string]bool), streamCount, make(chan struct{})}
 		f.startService(ctx, func(ctx context.Context) error { return client.WatchStreams(ctx, observer) })
+		f.startFeed(ctx, member, client)
 		f.checkError(client.WaitForRegistration(ctx))
 		observers, clients = append(observers, observer), append(clients, client)
 	}
 	for _, client := range clients[len(members):] {
 		f.checkError(client.WaitForStreamWatch(ctx))
 	}
+	f.waitForEventCount(clients[len(members)], streamCount)
 
 	f.measureEtcd(func() {
 		f.SignalNode(etcdID, syscall.SIGSTOP)
@@ -264,12 +296,13 @@ func measureRegionLoss(f *embeddedFleet, pause time.Duration) {
 			}
 		}
 	})
+	f.waitForEventCount(clients[len(members)], 2*streamCount)
 }
 
 // BenchmarkBroadcastStarts offers 30,000 key requests and first uploads at a fixed rate, and repeats those that fail.
 // It has one etcd member's share of a full-scale fleet, and all five endpoints lead to that member. Run it with -benchtime 1x.
 func BenchmarkBroadcastStarts(b *testing.B) {
-	for _, rate := range []int{1500, 15_000} {
+	for _, rate := range []int{1500, 3000, 15_000} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) { measureBroadcastStarts(startEmbeddedFleet(b), rate) })
 	}
 }
@@ -286,6 +319,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 		clients = append(clients, client)
 		f.services.Go(func() { client.WatchTakedowns(ctx, func(map[string]metadata.Takedown) {}) })
 		if member.Role == cluster.RoleDirectory {
+			f.startFeed(ctx, member, client)
 			f.startService(ctx, func(ctx context.Context) error {
 				return client.WatchStreams(ctx, &takeoverObserver{moved: make(map[string]bool)})
 			})
@@ -332,6 +366,7 @@ func measureBroadcastStarts(f *embeddedFleet, startsPerSecond int) {
 		starts.Wait()
 	})
 	sorted := slices.Sorted(slices.Values(latencies.listEvents()))
+	f.waitForEventCount(clients[0], len(sorted))
 	f.b.ReportMetric(float64(len(sorted)), "started")
 	if len(sorted) > 0 {
 		f.b.ReportMetric(sorted[len(sorted)*99/100].Seconds(), "p99-s")
