@@ -94,6 +94,15 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has no report from a server of its region."}
+      - alert: BitlarkWebhookStuck
+        expr: time() - (bitlark_webhook_pending_since_seconds > 0) > 300
+        labels: {severity: warning}
+        annotations: {summary: "Webhook {{ $labels.webhook }} of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind."}
+      - alert: BitlarkEventsDelayed
+        expr: max(bitlark_events_outbox_entries) > 0 and sum(increase(bitlark_events_sequenced_total[1m])) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The events of {{ $value }} changes are not reaching the feed."}
       - alert: BitlarkServerLeftDrained
         expr: bitlark_node_draining == 1
         for: 1h

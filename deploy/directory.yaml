@@ -12,4 +12,5 @@ etcd-endpoints: [https://HOST_A:2379, https://HOST_B:2379, https://HOST_C:2379]
 secret-file: /etc/bitlark/cluster-secret
 
 admin-token-file: /etc/bitlark/admin-token
+# read-token-file: /etc/bitlark/read-token
 # region-map-file: /etc/bitlark/regions.yaml

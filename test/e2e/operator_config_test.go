@@ -138,7 +138,8 @@ func TestNodesRefuseToStartWithoutSecrets(t *testing.T) {
 // The files of deploy/ must name only settings and metrics that exist.
 func TestDeploymentFilesMatchTheProduct(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true, Ingress: true})
+	webhookFlags, _ := startWebhookReceiver(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, TLS: true, Ingress: true, DirectoryFlags: webhookFlags})
 	secretPath := c.GetFlag("server-0-0", "secret-file")
 	for _, role := range []string{"server", "directory", "metadata", "ingress"} {
 		sample := strings.NewReplacer("THIS_NAME", "a", "/etc/bitlark/cluster-secret", secretPath, "/etc/bitlark/admin-token", secretPath,
