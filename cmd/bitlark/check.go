@@ -35,9 +35,10 @@ func checkServer(parsed *kong.Context, settings config.Server) error {
 }
 
 func checkDirectory(parsed *kong.Context, settings config.Directory) error {
-	_, tokenError := config.ReadAdminToken(settings.AdminTokenFile)
+	adminToken, tokenError := config.ReadAdminToken(settings.AdminTokenFile)
+	_, readTokenError := settings.LoadReadToken(adminToken)
 	prefixesByRegion, mapError := settings.ReadRegionMap()
-	if err := printSettings(parsed, errors.Join(tokenError, mapError, checkNodeFiles(settings.Node, prefixesByRegion))); err != nil {
+	if err := printSettings(parsed, errors.Join(tokenError, readTokenError, mapError, node.CheckWebhookSecrets(settings), checkNodeFiles(settings.Node, prefixesByRegion))); err != nil {
 		return err
 	}
 	for _, region := range slices.Sorted(maps.Keys(prefixesByRegion)) {

@@ -12,6 +12,12 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
+// CheckWebhookSecrets returns the error with which webhook-secret-file would stop the start of a directory node.
+func CheckWebhookSecrets(settings config.Directory) error {
+	_, err := loadWebhookSigner(settings)
+	return err
+}
+
 // loadWebhookSigner returns nil if settings have no webhook.
 func loadWebhookSigner(settings config.Directory) (webhook.Signer, error) {
 	if len(settings.WebhookURLs) == 0 {

@@ -102,10 +102,6 @@ func (s *Sender) postEvent(ctx context.Context, event api.Event) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if user := request.URL.User; user != nil {
-		password, _ := user.Password()
-		request.SetBasicAuth(user.Username(), password)
-	}
 	if err := s.options.Signer.setHeaders(request.Header, event.ID, time.Now(), body); err != nil {
 		return err
 	}
