@@ -183,3 +183,22 @@ func TestUsageSumsAllServersAndNamesMissingOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestRegionIsPolledOnceForTheListsOfManyDirectoryNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFleet(t, 14, 7000)
+		pollCount := f.countRequests("node-14") // A server in the region of node-0.
+		for step, delay := range []time.Duration{time.Second, time.Millisecond} {
+			pollCount.Store(0)
+			for range 5 {
+				time.Sleep(delay)
+				if _, err := callNode[streamReport](t.Context(), f, http.MethodGet, "node-0", pathStreams+"?"+queryAll); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if actual, expected := pollCount.Load(), []int64{5, 0}[step]; actual != expected {
+				t.Errorf("5 requests at intervals of %v caused %d polls, expected %d", delay, actual, expected)
+			}
+		}
+	})
+}

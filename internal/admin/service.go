@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/access"
@@ -69,6 +70,9 @@ type Service struct {
 	regionReport  cachedValue[regionReport]
 	clusterStatus cachedValue[api.ClusterStatus]
 	allStreams    cachedValue[streamReport]
+	// ownStreams has all streams of this region, in ownEntryCount map entries.
+	ownStreams    cachedValue[streamReport]
+	ownEntryCount atomic.Int64
 	ranker        *ranker
 	usage         usageCache
 }

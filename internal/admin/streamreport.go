@@ -20,6 +20,9 @@ const (
 	queryName     = "name"
 )
 
+// reportLifetimePerEntry gives about 3 s for one of 14 regions with 60,000 streams in all.
+const reportLifetimePerEntry = 200 * time.Microsecond
+
 // streamReport describes the selected streams in one region or in all.
 type streamReport struct {
 	Uploads      health.Reports `json:"uploads"`
@@ -75,7 +78,20 @@ func (s *Service) collectStreams(ctx context.Context, selection health.Selection
 	return total
 }
 
+// collectOwnStreams reuses a report on all streams for a time in proportion to its size. So the polls of a region
+// do not grow with the number of directory nodes that list the streams.
 func (s *Service) collectOwnStreams(ctx context.Context, selection health.Selection) streamReport {
+	if !selection.IncludesAll {
+		return s.pollOwnStreams(ctx, selection)
+	}
+	return s.ownStreams.getValue(ctx, time.Duration(s.ownEntryCount.Load())*reportLifetimePerEntry, func(ctx context.Context) streamReport {
+		report := s.pollOwnStreams(ctx, selection)
+		s.ownEntryCount.Store(int64(len(report.Uploads) + len(report.ViewerCounts)))
+		return report
+	})
+}
+
+func (s *Service) pollOwnStreams(ctx context.Context, selection health.Selection) streamReport {
 	uploads, isIncomplete := s.pollUploads(ctx, s.options.Self.Region, selection, nodeTimeout)
 	return streamReport{
 		Uploads:      uploads,
