@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"bitlark.example/bitlark/internal/batching"
+	"bitlark.example/bitlark/internal/cluster"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	MaxBatchBytes = 1 << 20
 	// MaxBatchesInFlight covers all streams of a server at full scale.
 	MaxBatchesInFlight = 4
+	// maxDirectoryBatchesInFlight lets a directory node 300 ms from etcd's leader issue 250 keys a second.
+	maxDirectoryBatchesInFlight = 16
 )
 
 // Batcher sends concurrent requests in one transaction. When a region fails, each survivor takes
@@ -28,8 +31,11 @@ type Batcher struct {
 	queue *batching.Queue[[]clientv3.Op, TransactionResult]
 }
 
-func newBatcher(client *Conn, mode AccessMode) *Batcher {
+func newBatcher(client *Conn, mode AccessMode, role cluster.Role) *Batcher {
 	limits := batching.Limits{Delay: BatchDelay, MaxBatchSize: MaxBatchSize, MaxInFlightCount: MaxBatchesInFlight}
+	if role == cluster.RoleDirectory {
+		limits.MaxInFlightCount = maxDirectoryBatchesInFlight
+	}
 	return &Batcher{mode, batching.NewQueue(limits, func(ctx context.Context, requests [][]clientv3.Op) ([]TransactionResult, error) {
 		remaining, err := client.CommitVerified(ctx, mode, slices.Concat(requests...)...)
 		if err != nil {

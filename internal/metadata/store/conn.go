@@ -23,6 +23,7 @@ const (
 type Options struct {
 	NodeID cluster.NodeID
 	BootID cluster.BootID
+	Role   cluster.Role
 	// Endpoints are the client URLs of the etcd members, nearest first.
 	Endpoints []string
 	// IsExternal is true unless the members are those of package etcdserver.
@@ -63,7 +64,7 @@ func NewConn(options Options) (*Conn, error) {
 		endpointSet: endpoints, sharedHistory: sharedHistory{current: History{Position: options.Position}},
 		CheckNeeded: make(chan struct{}, 1), logger: options.Logger, nodeID: options.NodeID, bootID: options.BootID, isExternal: options.IsExternal,
 	}
-	conn.Reads, conn.Writes = newBatcher(conn, ReadAccess), newBatcher(conn, WriteAccess)
+	conn.Reads, conn.Writes = newBatcher(conn, ReadAccess, options.Role), newBatcher(conn, WriteAccess, options.Role)
 	conn.SetFenceError(ErrHistoryLost)
 	conn.verifiedAt.Store(new(time.Time))
 	return conn, nil
