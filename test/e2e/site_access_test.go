@@ -178,3 +178,24 @@ func TestServerWithoutEtcdAppliesAChangeOfAccess(t *testing.T) {
 	}
 	c.CheckCommandFails(`["server-0-1" "server-0-2"] do not answer`, "access", "show", "private")
 }
+
+func TestPrivateStreamStaysPrivateAfterARestoreOfAnEarlierBackup(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	backupPath, members := filepath.Join(t.TempDir(), "backup.json"), c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	waitForUploadStatus(t, c, http.StatusCreated, "paid-1", c.CreateKey("paid-1"), "first", 0)
+	c.RunCommand("etcd", "backup", backupPath)
+	c.RunCommand("access", "paid-1", "private")
+	for _, id := range append([]string{etcdID}, members...) {
+		c.KillNode(id)
+	}
+	c.WipeDisk(etcdID)
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", backupPath)
+	c.RestartNodes(members...)
+	waitForHistoryLostGauge(t, c, 0)
+	for _, id := range members {
+		waitForSuccess(t, c.GetNode(id).URL+"/v1/streams/paid-1/segments/1?signature="+signPlayback(c, "paid-1"))
+		checkUnsignedRequestsFail(t, c, id)
+	}
+}
