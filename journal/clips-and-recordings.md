@@ -14,7 +14,7 @@ Compared by reasoning.
 |---|---|---|
 | The source of a clip | The HLS catalog of a server | It needs a replica and a session, which is the path of a join |
 | | A cached listing | A clip of "the last 30 s" would lack the segment that its viewer has just seen |
-| | A listing that begins after the request, shared by concurrent ones | Chosen. A server asks a stream's holders at most 20 times a second |
+| | A listing that begins after the request, shared by concurrent ones | Chosen. A server asks a stream's holders at most every 400 ms, as for the rewind playlist. The first version allowed 20 a second from each server, under the lock of the saves |
 | The files of a clip | The URLs of window fetches | Newer ffmpeg releases check a segment's extension, and MP4 needs its initialization section as a file |
 | The recorder's cursor | Program date time, by polling `clip.m3u8` | Dates can step back with a clock, and show no missing segment |
 | | `previous_number` of a listing | Chosen. It tells a lost segment from a number that was never used |

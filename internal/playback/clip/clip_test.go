@@ -116,7 +116,7 @@ func TestRequestsShareOnlyAListingThatBeginsAfterThem(t *testing.T) {
 		var requests sync.WaitGroup
 		for index := range 100 {
 			requests.Go(func() {
-				time.Sleep(time.Duration(index) * minListDuration / 100)
+				time.Sleep(time.Duration(index) * minListInterval / 100)
 				describeClip(handler, formatRange(4, 8))
 			})
 		}

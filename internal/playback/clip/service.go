@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -21,8 +22,8 @@ const (
 	segmentStem        = "segment"
 )
 
-// minListDuration limits the listings that one server asks of a stream's holders. Each takes the lock of their saves.
-const minListDuration = 50 * time.Millisecond
+// minListInterval limits the listings that one server asks of a stream's holders. Each takes the lock of their saves.
+const minListInterval = 400 * time.Millisecond
 
 // Window reads what the holders of a stream have saved.
 type Window interface {
@@ -35,6 +36,8 @@ type Window interface {
 type service struct {
 	window   Window
 	listings singleflight.Group
+	// listedAt has the start time of each listing of the last minListInterval, by its key in listings.
+	listedAt sync.Map
 }
 
 // RegisterRoutes adds the routes of a server to mux.
@@ -74,11 +77,10 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 	if err != nil {
 		return segment.Listing{}, err
 	}
-	for calledAt := time.Now(); ; {
-		shared, err, _ := s.listings.Do(stream+"/"+selector, func() (any, error) {
-			startedAt := time.Now()
+	for key, calledAt := stream+"/"+selector, time.Now(); ; {
+		shared, err, _ := s.listings.Do(key, func() (any, error) {
+			startedAt := s.waitForListInterval(key)
 			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(request.Context()), stream, selector)
-			time.Sleep(time.Until(startedAt.Add(minListDuration)))
 			return datedListing{listing, startedAt}, err
 		})
 		switch result := shared.(datedListing); {
@@ -91,6 +93,17 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 			return result.Listing, nil
 		}
 	}
+}
+
+// waitForListInterval returns the start time of the next listing of key. Calls for one key must not overlap.
+func (s *service) waitForListInterval(key string) time.Time {
+	if previous, found := s.listedAt.Load(key); found {
+		time.Sleep(time.Until(previous.(time.Time).Add(minListInterval)))
+	}
+	startedAt := time.Now()
+	s.listedAt.Store(key, startedAt)
+	time.AfterFunc(minListInterval, func() { s.listedAt.CompareAndDelete(key, startedAt) })
+	return startedAt
 }
 
 // describeWindow omits the segments below firstNumber.
