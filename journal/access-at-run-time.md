@@ -27,6 +27,9 @@ Compared by reasoning.
 `TestEveryPlaybackRouteRefusesAPrivateOrTakenDownStream` reads the routes from the source, and requests each one at every node: first with
 success, and then as a private and as a taken-down stream. The three routes of clips joined it without a new case.
 
+`bitlark dev` first gave every cluster a new secret, which outranked a stored one and voided its signatures. It now creates one only for a new cluster.
+`TestDataOfEveryReleaseOpens` puts old disks under a new cluster, so it now starts its directory node without that secret. Its checks are unchanged.
+
 ## Limits
 
 - A blocking playlist reload that arrived before the change may be answered up to three target durations later. It has no media, and each file that it lists is refused.
