@@ -22,8 +22,9 @@ const (
 	// A buffer below the MSS of loopback would limit the rate.
 	shapedLinkReadBytes   = 3000
 	shapedLinkBufferBytes = 192 << 10
-	// linkChangeDuration is the length of each phase that follows a change of the link.
-	linkChangeDuration = 40 * time.Second
+	// linkChangeDuration is the length of each phase that follows a change of the link. hls.js weights its estimate by download
+	// time, so it needs about a minute to notice a fast link.
+	linkChangeDuration = 90 * time.Second
 )
 
 // shapedConn reads at the rate that it shares with the other connections of its link.
@@ -92,7 +93,7 @@ func TestMeasureAdaptation(t *testing.T) {
 		mbps     float64
 		duration time.Duration
 	}{{3, *adaptationDuration}, {12, linkChangeDuration}, {3, linkChangeDuration}}
-	seconds := int((*adaptationDuration + 3*linkChangeDuration).Seconds())
+	seconds := int((*adaptationDuration + 2*linkChangeDuration + 30*time.Second).Seconds())
 	ladder := []ladderRung{encodeRung(t, seconds, 360, 6e6), encodeRung(t, seconds, 270, 2.5e6), encodeRung(t, seconds, 180, 0.8e6)}
 	for name, entry := range map[string]string{"hls.js": "/hls/show/index.m3u8", "hls.js-low-latency": "/hls/show/low-latency.m3u8", "page": "/watch/show"} {
 		t.Run(name, func(t *testing.T) {
