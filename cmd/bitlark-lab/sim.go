@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -43,9 +42,6 @@ func (c *simCommand) Run(ctx context.Context) error {
 	scenario, err := workload.LoadScenario(c.Workload, c.Scale, c.Seed)
 	if err != nil {
 		return err
-	}
-	if c.Parts {
-		return errors.New("the simulator has no model of parts: use --parts with the run command")
 	}
 	if c.CPUProfile != "" {
 		profile, err := os.Create(c.CPUProfile)

@@ -150,12 +150,12 @@ func RecordLatency(latency time.Duration, histograms ...*Histogram) {
 	}
 }
 
-// RecordDeliveries adds count deliveries of segmentBytes each that ended at time at. It ignores a
+// RecordDeliveries adds count whole segments and byteCount bytes that ended at time at. It ignores a
 // time outside the measured period.
-func (m *Measurements) RecordDeliveries(at time.Duration, count, segmentBytes int64) {
+func (m *Measurements) RecordDeliveries(at time.Duration, count, byteCount int64) {
 	if index := int(at / time.Second); at >= 0 && index < len(m.Seconds) {
 		m.Seconds[index].DeliveryCount += count
-		m.Seconds[index].DeliveredBytes += count * segmentBytes
+		m.Seconds[index].DeliveredBytes += byteCount
 	}
 }
 

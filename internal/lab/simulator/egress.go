@@ -31,12 +31,12 @@ func (s *server) sendToViewers(at time.Duration, class egress.Class, t transfer)
 		item = new(egress.Item[transfer])
 	}
 	now := s.advanceQueueTime(at)
-	previousNumber := t.number - 1
+	previousNumber := t.number - t.partCount
 	if class == egress.ClassFirst {
 		previousNumber = noSegment
 	}
 	deadline := t.chooseSegment(at, previousNumber, t.number).QueueDeadline.Sub(convertTime(r.simulation.startAt))
-	*item = egress.Item[transfer]{Class: class, Bytes: int(t.segmentBytes), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
+	*item = egress.Item[transfer]{Class: class, Bytes: int(t.countBytes()), Count: int(t.count), Deadline: max(deadline, now+1), Value: t}
 	s.queue.Push(now, item)
 	s.startGrants(at)
 }
@@ -73,26 +73,26 @@ func (s *server) startGrants(at time.Duration) {
 // startDelivery puts t on the link. A first segment is on a new connection, so it starts after the
 // time that slow start would leave the connection idle at the link's current fair share.
 func (s *server) startDelivery(at time.Duration, t transfer) {
-	segmentBytes := t.segmentBytes
+	byteCount := t.countBytes()
 	if t.slot == nil || t.slot.state != slotReceivingFirst {
-		s.link.startFlow(&s.link.viewers, at, segmentBytes, t)
+		s.link.startFlow(&s.link.viewers, at, byteCount, t)
 		return
 	}
 	t.slot.first.grantedAt = at
 	t.slot.sendHeaders(at)
-	delay, _ := computeSlowStartDelay(t.slot.roundTrip, s.link.viewers.byteRate, segmentBytes, s.region.simulation.getInitialWindowBytes())
-	s.region.scheduleCall(s.region, at+delay, func(at time.Duration) { s.link.startFlow(&s.link.viewers, at, segmentBytes, t) })
+	delay, _ := computeSlowStartDelay(t.slot.roundTrip, s.link.viewers.byteRate, byteCount, s.region.simulation.getInitialWindowBytes())
+	s.region.scheduleCall(s.region, at+delay, func(at time.Duration) { s.link.startFlow(&s.link.viewers, at, byteCount, t) })
 }
 
 // startCopy sends t to other servers. Copies never wait for the scheduler.
 func (s *server) startCopy(at time.Duration, t transfer) {
-	segmentBytes := t.segmentBytes
-	s.link.startFlow(&s.link.copies, at, segmentBytes, t)
+	byteCount := t.countBytes()
+	s.link.startFlow(&s.link.copies, at, byteCount, t)
 	if s.queue != nil {
-		s.queue.ChargeBytes(s.advanceQueueTime(at), int(segmentBytes)*int(t.count))
+		s.queue.ChargeBytes(s.advanceQueueTime(at), int(byteCount)*int(t.count))
 	}
 	if s.region.simulation.isMeasured(at) {
-		s.region.measurements.CopyBytes += segmentBytes * int64(t.count)
+		s.region.measurements.CopyBytes += byteCount * int64(t.count)
 	}
 }
 
@@ -105,7 +105,11 @@ func (s *server) advanceStep() {
 
 func (s *server) finishDelivery(at time.Duration, t transfer) {
 	r := s.region
-	r.measurements.RecordDeliveries(at, int64(t.count), t.segmentBytes)
+	segmentCount := int64(0)
+	if t.countOpenParts(t.number) == 0 {
+		segmentCount = int64(t.count)
+	}
+	r.measurements.RecordDeliveries(at, segmentCount, int64(t.count)*t.countBytes())
 	if t.slot != nil && t.slot.state == slotReceivingFirst {
 		t.slot.finishFirstSegment(at+t.slot.roundTrip/2, t.number)
 		return
@@ -124,7 +128,7 @@ func (s *server) finishCopy(at time.Duration, t transfer) {
 	// A copy joins the link at the start of its step, which may precede its true start.
 	at = max(at, t.replica.receivedAt)
 	sendSegment := func(subscriber *replica, destination *region) {
-		sentAt := r.crossLink(destination, at, t.segmentBytes)
+		sentAt := r.crossLink(destination, at, t.countBytes())
 		r.sendEvent(destination, event{at: sentAt + r.getRoundTrip(destination)/2, replica: subscriber, number: t.number})
 	}
 	if t.subscriber != nil {
@@ -132,7 +136,7 @@ func (s *server) finishCopy(at time.Duration, t transfer) {
 		return
 	}
 	if t.replica.isOwner {
-		r.sendSave(t.replica.stream.backup.region, at, t.segmentBytes)
+		r.sendSave(t.replica.stream.backup.region, at, t.countBytes())
 	}
 	for _, subscriber := range t.replica.subscribers {
 		sendSegment(subscriber.replica, subscriber.region)

@@ -8,7 +8,7 @@ import (
 
 const referenceByteRate = linksim.ReferenceRateBps / 8
 
-// transfer is one segment for count receivers.
+// transfer is the last partTotal parts up to number, for count receivers.
 type transfer struct {
 	segmentSchedule
 	replica *replica
@@ -17,8 +17,11 @@ type transfer struct {
 	slot       *slot
 	subscriber *replica
 	number     int32
+	partTotal  int32
 	count      int32
 }
+
+func (t transfer) countBytes() int64 { return t.segmentBytes * int64(t.partTotal) / int64(t.partCount) }
 
 type flow struct {
 	transfer

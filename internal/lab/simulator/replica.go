@@ -18,17 +18,16 @@ type replica struct {
 	segmentSchedule
 	// newestNumber arrived at receivedAt.
 	newestNumber int32
-	// establishedCount is the number of slots that have their first segment. They receive each
-	// later segment as one batch.
-	establishedCount int32
-	receivedAt       time.Duration
-	subscribers      []subscriber
-	isRemoved        bool
-	isOrigin         bool
-	isOwner          bool
-	isDraining       bool
-	isCurrent        bool
-	isChanged        bool // In server.changedReplicas.
+	// The slots that have their first segment receive each later part as one batch, and those of HLS players each segment.
+	partViewerCount, segmentViewerCount int32
+	receivedAt                          time.Duration
+	subscribers                         []subscriber
+	isRemoved                           bool
+	isOrigin                            bool
+	isOwner                             bool
+	isDraining                          bool
+	isCurrent                           bool
+	isChanged                           bool // In server.changedReplicas.
 	// waitingSlots wait for the first segment of the replica.
 	waitingSlots []*slot
 
@@ -78,6 +77,10 @@ func (r *replica) sendQuery(at time.Duration) time.Duration {
 	return queryTime
 }
 
+func (r *replica) getNewestWholeNumber() int32 {
+	return r.newestNumber - r.countOpenParts(r.newestNumber)
+}
+
 func (r *replica) markChanged() {
 	if !r.isChanged {
 		r.isChanged = true
@@ -121,11 +124,11 @@ func (r *replica) removeFromServer(at time.Duration) {
 	r.leaveSource(at)
 }
 
-func (r *replica) newTransfer(number, receiverCount int32) transfer {
-	return transfer{segmentSchedule: r.segmentSchedule, replica: r, number: number, count: receiverCount}
+func (r *replica) newTransfer(number, partTotal, receiverCount int32) transfer {
+	return transfer{segmentSchedule: r.segmentSchedule, replica: r, number: number, partTotal: partTotal, count: receiverCount}
 }
 
-// receiveSegment forwards segment number to the subscribers and the viewers.
+// receiveSegment forwards part number to the subscribers and the viewers.
 func (r *replica) receiveSegment(at time.Duration, number int32) {
 	if r.isRemoved {
 		return
@@ -150,10 +153,13 @@ func (r *replica) receiveSegment(at time.Duration, number int32) {
 		copyCount++ // The save at the backup.
 	}
 	if copyCount > 0 {
-		s.startCopy(at, r.newTransfer(number, int32(copyCount)))
+		s.startCopy(at, r.newTransfer(number, 1, int32(copyCount)))
 	}
-	if r.establishedCount > 0 {
-		s.sendToViewers(at, egress.ClassLive, r.newTransfer(number, r.establishedCount))
+	if r.partViewerCount > 0 {
+		s.sendToViewers(at, egress.ClassLive, r.newTransfer(number, 1, r.partViewerCount))
+	}
+	if r.segmentViewerCount > 0 && r.countOpenParts(number) == 0 {
+		s.sendToViewers(at, egress.ClassLive, r.newTransfer(number, r.partCount, r.segmentViewerCount))
 	}
 	for _, waiting := range r.waitingSlots {
 		if waiting.state == slotWaiting {

@@ -69,6 +69,27 @@ func TestUncontendedJoinMatchesTheClosedFormFloor(t *testing.T) {
 	}
 }
 
+func TestPartsCarryTheSameSegmentsSooner(t *testing.T) {
+	flags, access := baseline.Flags{Policy: baseline.ProductPolicy}, workload.NewDefaultAccess()
+	const events = smallRaid + "  - {at: 15s, type: pause, target: {role: full_server}, for: 10s}\n"
+	whole := simulateAccess(t, flags, access, events)
+	access.Parts = true
+	parts := simulateAccess(t, flags, access, events)
+	if ratio := float64(parts.DeliveryCount) / float64(whole.DeliveryCount); math.Abs(ratio-1) > 0.03 {
+		t.Errorf("deliveries with parts = %d, expected about %d", parts.DeliveryCount, whole.DeliveryCount)
+	}
+	if ratio := parts.CopyBytesPerDeliveredByte / whole.CopyBytesPerDeliveredByte; math.Abs(ratio-1) > 0.1 {
+		t.Errorf("copy bytes per byte with parts = %v, expected about %v", parts.CopyBytesPerDeliveredByte, whole.CopyBytesPerDeliveredByte)
+	}
+	if parts.SavedToDelivered.P50 >= whole.SavedToDelivered.P50 || parts.DisplacedResume.P99 >= whole.DisplacedResume.P99 {
+		t.Errorf("lag and resume with parts = %+v and %+v, expected less than %+v and %+v",
+			parts.SavedToDelivered, parts.DisplacedResume, whole.SavedToDelivered, whole.DisplacedResume)
+	}
+	if parts.RaidJoin.InfiniteCount != 0 || parts.RaidJoin.P50 < whole.RaidJoin.P50-3 {
+		t.Errorf("raid joins with parts = %+v, expected all to get a whole segment, as in %+v", parts.RaidJoin, whole.RaidJoin)
+	}
+}
+
 func TestEveryViewerIsServed(t *testing.T) {
 	result := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, smallRaid)
 	if result.RaidJoin.Count != 1500 || result.RaidJoin.InfiniteCount != 0 || result.ViolationCount != 0 {

@@ -74,7 +74,7 @@ func (s *slot) sendFirstSegment(at time.Duration) {
 	send := func(at time.Duration) {
 		if s.state == slotWaiting {
 			s.state, s.first.segmentReadyAt = slotReceivingFirst, at
-			first := s.replica.newTransfer(s.replica.newestNumber, 1)
+			first := s.replica.newTransfer(s.replica.getNewestWholeNumber(), s.replica.partCount, 1)
 			first.slot = s
 			s.replica.server.sendToViewers(at, egress.ClassFirst, first)
 		}
@@ -124,21 +124,37 @@ func (s *slot) finishFirstSegment(at time.Duration, number int32) {
 	}
 }
 
-// sendMissedSegments sends or skips the segments after number that arrived during the first transfer.
+// sendMissedSegments sends or skips the segments after number that arrived during the first transfer, and then the open one's parts.
 func (s *slot) sendMissedSegments(at time.Duration, number, newestNumber int32) {
-	for ; number < newestNumber && s.state == slotEstablished; number++ {
-		if number+1 == newestNumber || s.replica.chooseSegment(at, number, newestNumber).Action == selection.SendSuccessor {
-			s.replica.server.sendToViewers(at, egress.ClassLive, s.replica.newTransfer(number+1, 1))
-		} else if r := s.replica.server.region; r.simulation.isMeasured(at) {
+	if s.state != slotEstablished {
+		return
+	}
+	held := s.replica
+	openCount := held.countOpenParts(newestNumber)
+	for wholeNumber := newestNumber - openCount; number < wholeNumber; number += held.partCount {
+		if number+held.partCount == wholeNumber || held.chooseSegment(at, number, wholeNumber).Action == selection.SendSuccessor {
+			held.server.sendToViewers(at, egress.ClassLive, held.newTransfer(number+held.partCount, held.partCount, 1))
+		} else if r := held.server.region; r.simulation.isMeasured(at) {
 			r.measurements.SkippedSegmentCount++
 		}
 	}
+	if openCount > 0 && !s.viewer.isHLS {
+		held.server.sendToViewers(at, egress.ClassLive, held.newTransfer(newestNumber, openCount, 1))
+	}
+}
+
+// getBatchCount returns the size of the batch in which the slot is while it is established.
+func (s *slot) getBatchCount() *int32 {
+	if s.viewer.isHLS && s.replica.partCount > 1 {
+		return &s.replica.segmentViewerCount
+	}
+	return &s.replica.partViewerCount
 }
 
 // establishSlot adds the slot to the replica's batch. Its polls count as one open request.
 func (s *slot) establishSlot(at time.Duration) {
 	s.state = slotEstablished
-	s.replica.establishedCount++
+	*s.getBatchCount()++
 	if s.viewer.region != s.replica.server.region {
 		s.scheduleReturn(at)
 	}
@@ -148,7 +164,7 @@ func (s *slot) establishSlot(at time.Duration) {
 func (s *slot) endRequest(at time.Duration) {
 	if s.state == slotEstablished {
 		s.state = slotIdle
-		s.replica.establishedCount--
+		*s.getBatchCount()--
 		s.startLeaseTimer(at)
 	}
 }
@@ -177,7 +193,7 @@ func (s *slot) releaseSlot(at time.Duration) {
 func (s *slot) detachReplica(at time.Duration) {
 	target := s.replica
 	if s.state == slotEstablished {
-		target.establishedCount--
+		*s.getBatchCount()--
 	}
 	s.state = slotReleased
 	last := target.slots[len(target.slots)-1]

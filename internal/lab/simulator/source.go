@@ -172,7 +172,7 @@ func (s *server) acceptSubscriber(at time.Duration, child *replica, heldNumber i
 	if number := parent.newestNumber; number != noSegment && (number > heldNumber || !isWarm) {
 		own.scheduleCall(own, sendAt, func(at time.Duration) {
 			if !parent.isRemoved {
-				first := parent.newTransfer(number, 1)
+				first := parent.newTransfer(number, parent.partCount+parent.countOpenParts(number), 1)
 				first.subscriber = child
 				s.startCopy(at, first)
 			}

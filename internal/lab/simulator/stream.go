@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/selection"
+	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/workload"
 	"bitlark.example/bitlark/internal/placement"
 )
@@ -13,11 +14,13 @@ import (
 // backupRegionCount is the number of nearest regions over which backups are spread.
 const backupRegionCount = 3
 
-// segmentSchedule states that segment n is saved at phase + n*workload.SegmentDuration. Replicas
-// and transfers have a copy of it, because cache misses dominate the run time.
+// segmentSchedule numbers the parts of a stream, of which a whole upload has one. A number that partCount divides
+// completes a segment, and stands for it. Replicas and transfers have a copy, because cache misses dominate the run time.
 type segmentSchedule struct {
+	// phase is the save time of number 0.
 	phase        time.Duration
 	segmentBytes int64
+	partCount    int32
 }
 
 // stream changes only at a barrier.
@@ -31,13 +34,22 @@ type stream struct {
 	owner, backup *server
 }
 
-func (s segmentSchedule) getSaveTime(number int32) time.Duration {
-	return s.phase + time.Duration(number)*workload.SegmentDuration
+func (s segmentSchedule) getPartDuration() time.Duration {
+	return workload.SegmentDuration / time.Duration(s.partCount)
 }
 
-// getNewestNumber returns the last segment whose save time is not after at.
+func (s segmentSchedule) getSaveTime(number int32) time.Duration {
+	return s.phase + time.Duration(number)*s.getPartDuration()
+}
+
+// countOpenParts returns how many parts up to number follow the newest whole segment. Numbers of the warm-up are negative.
+func (s segmentSchedule) countOpenParts(number int32) int32 {
+	return (number%s.partCount + s.partCount) % s.partCount
+}
+
+// getNewestNumber returns the last part whose save time is not after at.
 func (s segmentSchedule) getNewestNumber(at time.Duration) int32 {
-	number := int32((at - s.phase) / workload.SegmentDuration)
+	number := int32((at - s.phase) / s.getPartDuration())
 	if s.getSaveTime(number) > at {
 		number--
 	}
@@ -52,16 +64,20 @@ func (s segmentSchedule) chooseSegment(at time.Duration, number, newestNumber in
 	}
 	now := convertTime(at)
 	state := selection.State{Now: now, CurrentAt: now, IsFirst: number == noSegment, Newest: describeSegment(newestNumber)}
-	if !state.IsFirst && number+1 < newestNumber {
-		state.IsBehind, state.Successor = true, describeSegment(number+1)
+	if !state.IsFirst && number+s.partCount < newestNumber {
+		state.IsBehind, state.Successor = true, describeSegment(number+s.partCount)
 	}
 	return selection.ChooseSegment(state)
 }
 
 func (s *simulation) addStreams() {
+	partCount := int32(1)
+	if s.options.Access.Parts {
+		partCount = linksim.PartsPerSegment
+	}
 	for index, spec := range s.scenario.Streams {
 		added := &stream{
-			index: index, segmentSchedule: segmentSchedule{spec.Phase, spec.GetSegmentBytes()}, savesResumeAt: s.startAt,
+			index: index, segmentSchedule: segmentSchedule{spec.Phase, spec.GetSegmentBytes(), partCount}, savesResumeAt: s.startAt,
 			location: cluster.StreamLocation{Stream: spec.Name, BitrateBps: spec.BitrateBps},
 		}
 		s.streams, s.streamsByName[spec.Name] = append(s.streams, added), added

@@ -152,6 +152,7 @@ func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState, standby
 	if resume.policy.SetStandbys(standbys); v.region.simulation.options.StandbyPreparation == PrepareConnections {
 		resume.connectedNode = findFarStandby(standbys, lost.region)
 	}
+	resume.policy.SetExpectsParts(polledAt, v.stream.partCount > 1 && !v.isHLS)
 	poll := &request{viewer: v, join: resume, attempt: resume.policy.Advance(polledAt).Attempt, stream: v.stream, previous: v.slot, isResume: true}
 	switch {
 	case state == nodeKilled:

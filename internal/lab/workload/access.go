@@ -23,7 +23,7 @@ type Access struct {
 	InitialWindow int     `json:"initial_window" default:"64" placeholder:"PACKETS" help:"Initial congestion window of the nodes."`
 	HLSShare      float64 `json:"hls_share" name:"hls-share" default:"0" help:"Share of the viewers that send a stock HLS player's requests."`
 	ExactJoins    bool    `json:"exact_joins,omitzero" help:"Viewers omit max_stale, so each join asks the stream's holders for the newest number."`
-	Parts         bool    `json:"parts,omitzero" help:"Every broadcast has parts of 400 ms, and viewers receive them. Only for run."`
+	Parts         bool    `json:"parts,omitzero" help:"Every broadcast has parts of 400 ms, and viewers receive them."`
 }
 
 // NewDefaultAccess returns the defaults of the flags.
