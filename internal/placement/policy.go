@@ -78,6 +78,8 @@ type RouteRequest struct {
 	// CanMove is true if a planned move from EntryServer costs the viewer only one handshake. Some
 	// HLS players keep sending every request to their first server.
 	CanMove bool
+	// IsPlayer is true for an HLS player, which starts two segments before the newest.
+	IsPlayer bool
 	// ExcludedServer is the server that the viewer leaves, or "".
 	ExcludedServer cluster.NodeID
 	// MayReturn is true if the viewer itself asks, and not ExcludedServer on its behalf. The target
@@ -145,4 +147,6 @@ type Command struct {
 	HoldDuration time.Duration
 	// Reason is that of a replica that CommandHold starts.
 	Reason ReplicaReason
+	// NeedsPredecessors is true if that replica's first viewer is an HLS player.
+	NeedsPredecessors bool
 }

@@ -18,6 +18,11 @@ func (r *Replica) PrefetchPredecessors() {
 	}
 }
 
+// PrefetchPredecessors is Replica.PrefetchPredecessors for the replica of stream, if there is one.
+func (h *Hub) PrefetchPredecessors(stream string) {
+	h.updateReplica(stream, (*Replica).requestPredecessors)
+}
+
 func (r *Replica) requestPredecessors() {
 	if !r.upstream.needsPredecessors {
 		r.upstream.needsPredecessors = true

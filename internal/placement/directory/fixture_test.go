@@ -158,6 +158,7 @@ type fakeServer struct {
 	restartReserveBps   atomic.Int64
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
+	prefetchCount       atomic.Int64
 	// openPaths has the paths of the requests whose bodies are being read.
 	openPaths sync.Map
 	resumed   chan struct{} // Nil unless the server is paused.
@@ -191,6 +192,8 @@ func (s *fakeServer) HoldReplica(location cluster.StreamLocation, sources []clus
 	}
 	s.updateState(func() { s.replicas[location.Stream] = replica })
 }
+
+func (s *fakeServer) PrefetchPredecessors(string) { s.prefetchCount.Add(1) }
 
 func (s *fakeServer) SetSources(string, []cluster.NodeID) {}
 

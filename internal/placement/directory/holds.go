@@ -22,6 +22,9 @@ func (s *Service) routeViewer(now time.Time, request placement.RouteRequest) (de
 		routed.Region = s.options.Self.Region // A summary may not show yet that the viewer's region has failed.
 	}
 	decision = s.options.Policy.RouteViewer(now, s.random, routed)
+	for index, command := range decision.Commands { // The redirect then overlaps the copy of all segments of a join.
+		decision.Commands[index].NeedsPredecessors = request.IsPlayer && command.Server == decision.Target
+	}
 	if decision.Target != request.EntryServer { // An entry server gets its commands with the answer.
 		s.sendCommands(decision.Commands)
 		decision.Commands = nil

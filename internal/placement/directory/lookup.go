@@ -88,6 +88,7 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	if selector := getSelector(request, query); selector != "" {
 		route.Stream = cmp.Or(s.GetLocation(route.Stream).SelectRendition(selector).Stream, route.Stream)
 	}
+	route.IsPlayer = request.Pattern == api.RouteHLSEntry
 	decision, refusalDelay := s.routeViewer(time.Now(), route)
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
 	if !found {

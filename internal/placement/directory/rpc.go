@@ -93,6 +93,7 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 		EntryServer:    cluster.NodeID(request.EntryServer),
 		ExcludedServer: cluster.NodeID(request.ExcludedServer),
 		CanMove:        request.CanMove,
+		IsPlayer:       request.Player,
 		IsRefused:      request.Refused,
 		IsReturning:    request.Returning,
 	}

@@ -27,6 +27,7 @@ const (
 // Hub is the part of replica.Hub that an Agent uses.
 type Hub interface {
 	HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration)
+	PrefetchPredecessors(stream string)
 	SetSources(stream string, sources []cluster.NodeID)
 	SetDraining(stream string, draining bool)
 	SetReason(stream string, reason placement.ReplicaReason)
@@ -231,6 +232,9 @@ func (r *reporter) executeCommand(command *directorypb.Command) {
 		r.hub.HoldReplica(location, sources, time.Duration(command.HoldNanoseconds))
 		r.hub.SetDraining(location.Stream, false)
 		r.hub.SetReason(location.Stream, placement.ReplicaReason(command.Reason))
+		if command.NeedsPredecessors {
+			r.hub.PrefetchPredecessors(location.Stream)
+		}
 	case placement.CommandDrain:
 		r.hub.SetDraining(location.Stream, true)
 	case placement.CommandSetSources:

@@ -49,6 +49,7 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		Refused:        request.IsRefused,
 		EntryServer:    string(request.EntryServer),
 		CanMove:        request.CanMove,
+		Player:         request.IsPlayer,
 		Returning:      request.IsReturning,
 	}}
 	select {

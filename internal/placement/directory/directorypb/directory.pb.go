@@ -439,12 +439,13 @@ func (x *StreamLocation) GetRenditions() string {
 }
 
 type Command struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Kind            uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Location        *StreamLocation        `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
-	Sources         []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	HoldNanoseconds int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
-	Reason          string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Kind              uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Location          *StreamLocation        `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Sources           []string               `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	HoldNanoseconds   int64                  `protobuf:"varint,4,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
+	Reason            string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	NeedsPredecessors bool                   `protobuf:"varint,8,opt,name=needs_predecessors,json=needsPredecessors,proto3" json:"needs_predecessors,omitempty"`
 	// On a heartbeat: the result of Policy.IsIsolated.
 	Isolated bool `protobuf:"varint,5,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// On a heartbeat: all admission holds that the node knows.
@@ -520,6 +521,13 @@ func (x *Command) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Command) GetNeedsPredecessors() bool {
+	if x != nil {
+		return x.NeedsPredecessors
+	}
+	return false
 }
 
 func (x *Command) GetIsolated() bool {
@@ -686,6 +694,7 @@ type RouteRequest struct {
 	EntryServer   string          `protobuf:"bytes,8,opt,name=entry_server,json=entryServer,proto3" json:"entry_server,omitempty"`
 	Returning     bool            `protobuf:"varint,9,opt,name=returning,proto3" json:"returning,omitempty"`
 	CanMove       bool            `protobuf:"varint,10,opt,name=can_move,json=canMove,proto3" json:"can_move,omitempty"`
+	Player        bool            `protobuf:"varint,11,opt,name=player,proto3" json:"player,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +795,13 @@ func (x *RouteRequest) GetReturning() bool {
 func (x *RouteRequest) GetCanMove() bool {
 	if x != nil {
 		return x.CanMove
+	}
+	return false
+}
+
+func (x *RouteRequest) GetPlayer() bool {
+	if x != nil {
+		return x.Player
 	}
 	return false
 }
@@ -1572,13 +1588,14 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
-	"renditions\"\xe5\x03\n" +
+	"renditions\"\x94\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x12)\n" +
 	"\x10hold_nanoseconds\x18\x04 \x01(\x03R\x0fholdNanoseconds\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12-\n" +
+	"\x12needs_predecessors\x18\b \x01(\bR\x11needsPredecessors\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
 	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
 	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12*\n" +
@@ -1593,7 +1610,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12#\n" +
-	"\rend_confirmed\x18\x03 \x01(\bR\fendConfirmed\"\xc5\x02\n" +
+	"\rend_confirmed\x18\x03 \x01(\bR\fendConfirmed\"\xdd\x02\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1605,7 +1622,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\fentry_server\x18\b \x01(\tR\ventryServer\x12\x1c\n" +
 	"\treturning\x18\t \x01(\bR\treturning\x12\x19\n" +
 	"\bcan_move\x18\n" +
-	" \x01(\bR\acanMove\"\xf9\x02\n" +
+	" \x01(\bR\acanMove\x12\x16\n" +
+	"\x06player\x18\v \x01(\bR\x06player\"\xf9\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +

@@ -182,11 +182,12 @@ func DecodeSummary(message *directorypb.RegionSummary) placement.RegionSummary {
 // EncodeCommand returns the message of command for the stream at location.
 func EncodeCommand(command placement.Command, location cluster.StreamLocation) *directorypb.Command {
 	return &directorypb.Command{
-		Kind:            uint32(command.Kind),
-		Location:        EncodeLocation(location),
-		Sources:         ConvertIDs[string](command.Sources),
-		HoldNanoseconds: int64(command.HoldDuration),
-		Reason:          string(command.Reason),
+		Kind:              uint32(command.Kind),
+		Location:          EncodeLocation(location),
+		Sources:           ConvertIDs[string](command.Sources),
+		HoldNanoseconds:   int64(command.HoldDuration),
+		Reason:            string(command.Reason),
+		NeedsPredecessors: command.NeedsPredecessors,
 	}
 }
 
