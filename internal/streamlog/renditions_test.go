@@ -400,3 +400,22 @@ func TestEightRenditionsKeepUpWithADistantBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestFullQueueOfOneRenditionRefusesNoOtherRequest(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 3)
+		c.servers[0].publishRenditions(t, 0, listTestRenditions()...)
+		owner, _ := c.getHolders()
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for partIndex := range 32 { // Each waits for part 0.
+			uploads.Go(func() { owner.serveRequest(convertToRendition(newPartUpload(1, 1+partIndex), "high")) })
+		}
+		time.Sleep(time.Second)
+		expectProblem(t, owner.serveRequest(convertToRendition(newPartUpload(1, 33), "high")), http.StatusServiceUnavailable, api.ProblemUnavailable)
+		owner.expectPartSaved(t, newRenditionUpload("low", 1), http.StatusCreated, 2)
+		if _, err := owner.OpenBroadcast(t.Context(), testStream, testKey, "a"); err != nil {
+			t.Errorf("heartbeat = %v, expected success", err)
+		}
+	})
+}

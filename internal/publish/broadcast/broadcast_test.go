@@ -118,3 +118,29 @@ func TestInterruptionReportsTheUnsentSegments(t *testing.T) {
 		}
 	})
 }
+
+func TestRenditionsArePublishedTogetherAndEndOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &outageTransport{}
+		publisher, err := client.NewPublisher(client.PublisherOptions{
+			URLs: []string{"http://node"}, Stream: "a", Key: "k", Transport: transport,
+			Renditions: []client.Rendition{{Name: "high", BitrateBps: 2}, {Name: "low", BitrateBps: 1}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		source := func(emitPart func(media.Part) error) (err error) {
+			for position := 0; position < 20 && err == nil; position++ {
+				err = emitPart(media.Part{Segment: media.Segment{Body: []byte{1}, Duration: time.Second}, IsLast: position%2 == 1})
+			}
+			return err
+		}
+		savedCounts := map[string]int{}
+		err = PublishRenditions(t.Context(), publisher, map[string]Source{"high": source, "low": source}, func(outcome Outcome) {
+			savedCounts[outcome.Rendition] += int(outcome.Number)
+		})
+		if err != nil || savedCounts["high"] != 10 || savedCounts["low"] != 10 || transport.lastMethod.Load() != http.MethodDelete {
+			t.Errorf("PublishRenditions = %v with segments %v and last method %s, expected 10 each and DELETE", err, savedCounts, transport.lastMethod.Load())
+		}
+	})
+}

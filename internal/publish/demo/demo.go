@@ -40,7 +40,21 @@ func BroadcastPattern(ctx context.Context, urls []string, stream, key string) er
 
 // GenerateParts is a broadcast.Source of the test pattern. It returns the first error of
 // emitPart, which sets the pace.
-func GenerateParts(emitPart func(media.Part) error) error {
+func GenerateParts(emitPart func(media.Part) error) error { return generateScaledParts(1, emitPart) }
+
+// ListRenditions returns the test pattern in its full size and in half of that, with the source of each by its name.
+func ListRenditions() (renditions []client.Rendition, sources map[string]broadcast.Source) {
+	sources = make(map[string]broadcast.Source)
+	for _, divisor := range []int{1, 2} {
+		size := computeScaledSize(divisor)
+		name := fmt.Sprint(size.Y, "p")
+		renditions = append(renditions, client.Rendition{Name: name, BitrateBps: int64(BitrateBps / divisor), Width: size.X, Height: size.Y})
+		sources[name] = func(emitPart func(media.Part) error) error { return generateScaledParts(divisor, emitPart) }
+	}
+	return renditions, sources
+}
+
+func generateScaledParts(divisor int, emitPart func(media.Part) error) error {
 	var buffer bytes.Buffer
 	track := &mpegts.Track{Codec: &codecs.H264{}}
 	writer := mpegts.Writer{W: &buffer, Tracks: []*mpegts.Track{track}}
@@ -52,7 +66,7 @@ func GenerateParts(emitPart func(media.Part) error) error {
 	for frameIndex := int64(0); ; {
 		var previous *image.YCbCr
 		for frameNumber := range uint(framesPerSegment) {
-			frame := renderFrame(startedAt.Add(time.Duration(frameIndex) * (time.Second / framesPerSecond)))
+			frame := scaleFrame(renderFrame(startedAt.Add(time.Duration(frameIndex)*(time.Second/framesPerSecond))), divisor)
 			timestamp := firstTimestamp + frameIndex*media.ClockRate/framesPerSecond
 			if err := writer.WriteH264(track, timestamp, timestamp, encodeFrame(frame, previous, frameNumber)); err != nil {
 				return fmt.Errorf("write frame %d: %w", frameIndex, err)

@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/media/mediatest"
+	"bitlark.example/bitlark/internal/publish/broadcast"
 )
 
 func TestEncodingIsLossless(t *testing.T) {
@@ -28,13 +29,21 @@ func TestEncodingIsLossless(t *testing.T) {
 }
 
 func TestSegmentsDecodeAloneWithinTheDeclaredBitrate(t *testing.T) {
+	checkSegments(t, GenerateParts, BitrateBps)
+	renditions, sources := ListRenditions()
+	for _, rendition := range renditions {
+		checkSegments(t, sources[rendition.Name], rendition.BitrateBps)
+	}
+}
+
+func checkSegments(t *testing.T, source broadcast.Source, bitrateBps int64) {
 	segmentCount := 0
-	_ = GenerateParts(media.JoinParts(func(segment media.Segment) error {
+	_ = source(media.JoinParts(func(segment media.Segment) error {
 		if frameCount := len(mediatest.DecodeFrames(t, segment.Body)); frameCount != framesPerSegment {
 			t.Errorf("segment %d has %d frames, expected %d", segmentCount, frameCount, framesPerSegment)
 		}
-		if bitrate := float64(len(segment.Body)) * 8 / segment.Duration.Seconds(); bitrate > BitrateBps {
-			t.Errorf("segment %d has %.0f bit/s, expected at most %d", segmentCount, bitrate, BitrateBps)
+		if bitrate := float64(len(segment.Body)) * 8 / segment.Duration.Seconds(); bitrate > float64(bitrateBps) {
+			t.Errorf("segment %d has %.0f bit/s, expected at most %d", segmentCount, bitrate, bitrateBps)
 		}
 		if segmentCount++; segmentCount == 3 {
 			return io.EOF

@@ -52,6 +52,25 @@ func renderFrame(capturedAt time.Time) *image.YCbCr {
 	return frame
 }
 
+// computeScaledSize rounds the height down to whole macroblocks.
+func computeScaledSize(divisor int) image.Point {
+	return image.Pt(frameWidth/divisor, frameHeight/divisor/macroblockSize*macroblockSize)
+}
+
+// scaleFrame keeps one pixel in divisor of each row and column.
+func scaleFrame(frame *image.YCbCr, divisor int) *image.YCbCr {
+	if divisor == 1 {
+		return frame
+	}
+	scaled := image.NewYCbCr(image.Rectangle{Max: computeScaledSize(divisor)}, frame.SubsampleRatio)
+	for y := range scaled.Rect.Dy() {
+		for x := range scaled.Rect.Dx() {
+			fillRectangle(scaled, image.Rect(x, y, x+1, y+1), frame.YCbCrAt(x*divisor, y*divisor))
+		}
+	}
+	return scaled
+}
+
 func fillRectangle(frame *image.YCbCr, rectangle image.Rectangle, fill color.YCbCr) {
 	for y := rectangle.Min.Y; y < rectangle.Max.Y; y++ {
 		for x := rectangle.Min.X; x < rectangle.Max.X; x++ {

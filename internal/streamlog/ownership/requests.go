@@ -118,7 +118,7 @@ func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
 func (n *Node) SubmitRequest(now time.Time, request Request) {
 	n.beginEvent(now)
 	s := n.openStream(request.Stream)
-	if count := len(s.requests.queued) + len(s.requests.deferred); count >= maxQueuedRequests*max(1, request.Renditions.GetCount(), s.record.Renditions.GetCount()) {
+	if count := len(s.requests.queued) + len(s.requests.deferred); count >= maxQueuedRequests && !s.requests.hasRoomFor(request.Rendition) {
 		request.Respond(Outcome{Record: s.record, Problem: newUnavailable("stream %q has %d queued requests", s.name, count)})
 		return
 	}
@@ -135,6 +135,13 @@ func (n *Node) SubmitRequest(now time.Time, request Request) {
 	}
 	s.requests.queued = slices.Insert(s.requests.queued, index, &queuedRequest{Request: request, arrivedAt: now})
 	n.endEvent(s)
+}
+
+// hasRoomFor reports whether a request of rendition, or one without a rendition for "", may be queued.
+func (q *requestQueue) hasRoomFor(rendition string) bool {
+	waiting := slices.Concat(q.queued, q.deferred)
+	return len(waiting) < maxQueuedRequests*(segment.MaxRenditionCount+1) &&
+		len(slices.DeleteFunc(waiting, func(other *queuedRequest) bool { return other.Rendition != rendition })) < maxQueuedRequests
 }
 
 func (q *requestQueue) isExpired(request *queuedRequest) bool {
