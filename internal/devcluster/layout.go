@@ -28,6 +28,8 @@ type Options struct {
 	DirectoryFlag        []string `help:"Extra flag for each directory node." sep:"none"`
 	IngressFlag          []string `help:"Extra flag for each ingress." sep:"none"`
 	NoIngress            bool     `help:"Do not start an ingress in each region."`
+	// NoReadToken lets a benchmark start a release that has no such setting.
+	NoReadToken bool `kong:"-"`
 }
 
 const (
@@ -116,7 +118,10 @@ func (l *layout) buildManifest() (Manifest, error) {
 	}
 	serverFlags := append([]string{fmt.Sprintf("--capacity-mbps=%v", l.options.ServerCapacityMbps)}, l.options.ServerFlag...)
 	for regionIndex := range l.options.Regions {
-		directoryFlags := append([]string{"--admin-token-file=" + tokenPath, "--read-token-file=" + readTokenPath}, l.options.DirectoryFlag...)
+		directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
+		if !l.options.NoReadToken {
+			directoryFlags = slices.Insert(directoryFlags, 1, "--read-token-file="+readTokenPath)
+		}
 		if !l.options.NoIngress {
 			ingressAddresses = append(ingressAddresses, l.allocateAddress())
 			directoryFlags = append(directoryFlags, "--ingress-urls=http://"+ingressAddresses[regionIndex])
