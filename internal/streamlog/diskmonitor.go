@@ -18,7 +18,7 @@ const (
 
 // GetDiskFault returns what is wrong with this server's disk, such as "is full", or "".
 func (s *Service) GetDiskFault() (fault string) {
-	s.useNode(func(node *ownership.Node, _ time.Time) { fault = node.GetDiskFault() })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { fault = node.GetDiskFault() })
 	return fault
 }
 
@@ -28,7 +28,7 @@ func (s *Service) MonitorDisk(ctx context.Context) error {
 	for timing.SleepFor(ctx, faultProbeInterval) {
 		byteCount := minProbeBytes
 		if s.GetDiskFault() != "" {
-			s.useNode(func(node *ownership.Node, _ time.Time) { byteCount = max(byteCount, node.GetLatestBodyBytes()) })
+			s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { byteCount = max(byteCount, node.GetLatestBodyBytes()) })
 		} else if time.Since(probedAt) < diskProbeInterval {
 			continue
 		}
@@ -51,6 +51,6 @@ func (s *Service) probeDisk(ctx context.Context, byteCount int) {
 		case <-ctx.Done():
 			return
 		}
-		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleDiskProbe(now, err) })
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleDiskProbe(now, err) })
 	}
 }

@@ -36,11 +36,11 @@ func (s *Service) readBody(ctx context.Context, key segmentlog.Key) (body []byte
 
 func (s *Service) readEntry(key segmentlog.Key) (segmentlog.Entry, error) {
 	stall := time.AfterFunc(ownership.ReadStallTimeout, func() {
-		s.useNode(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(1) })
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(1) })
 	})
 	stored, err := s.options.Log.ReadEntry(key)
 	if !stall.Stop() {
-		s.useNode(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(-1) })
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { node.CountStalledReads(-1) })
 	}
 	s.reportRead(key, err)
 	return stored, err
@@ -53,5 +53,5 @@ func (s *Service) reportRead(key segmentlog.Key, err error) {
 			s.options.Logger.Warn("unreadable segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
 		})
 	}
-	s.useNode(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
 }

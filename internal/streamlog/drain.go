@@ -19,7 +19,7 @@ const (
 
 // StartDrain makes the server hand over every stream and refuse new epochs. It may precede Run.
 func (s *Service) StartDrain() {
-	s.useNode(func(node *ownership.Node, _ time.Time) { node.StartDrain() })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { node.StartDrain() })
 }
 
 // DrainStreams calls StartDrain, and returns once two other servers store every segment of this one. All
@@ -28,7 +28,7 @@ func (s *Service) DrainStreams(ctx context.Context) error {
 	s.StartDrain()
 	for {
 		var handovers []ownership.Handover
-		s.useNode(func(node *ownership.Node, now time.Time) { handovers = node.ListHandovers(now, s.isTakenDown) })
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { handovers = node.ListHandovers(now, s.isTakenDown) })
 		if s.lifetime.Err() != nil {
 			return errStopped
 		}

@@ -12,7 +12,7 @@ import (
 // agreeToHold makes the server answer a Prepare of coordinator, which blocks its drain for 10 s.
 func (s *testServer) agreeToHold(stream string, coordinator *testServer) {
 	prepare := &logpb.Message{Stream: stream, Kind: &logpb.Message_Prepare{Prepare: &logpb.Prepare{}}}
-	s.useNode(func(node *ownership.Node, now time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		node.HandleMessage(now, coordinator.options.Self.ID, prepare, nil)
 	})
 }

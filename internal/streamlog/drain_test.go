@@ -104,7 +104,7 @@ func TestDamagedSegmentThatTheRestoredRecordLacksIsRepaired(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		returned := c.restoreWithoutRecord(t)
 		damaged := slices.DeleteFunc(c.listServersWithFirstSegment(), func(s *testServer) bool { return s == returned })[0]
-		damaged.useNode(func(node *ownership.Node, now time.Time) {
+		damaged.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 			node.HandleDamage(now, segmentlog.Key{Stream: testStream, Epoch: 1, Number: 1})
 		})
 		for _, expected := range []int{4, 5} {
@@ -200,7 +200,7 @@ func TestDrainWaitsForAnEpochThatTheServerHasAgreedToHold(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		prepare := &logpb.Message{Stream: testStream, Kind: &logpb.Message_Prepare{Prepare: &logpb.Prepare{}}}
-		c.servers[0].useNode(func(node *ownership.Node, now time.Time) {
+		c.servers[0].runWithNodeLock(func(node *ownership.Node, now time.Time) {
 			node.HandleMessage(now, c.servers[1].options.Self.ID, prepare, nil)
 		})
 		if err := c.servers[0].drainWithin(t, 8*time.Second); err == nil {

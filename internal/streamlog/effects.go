@@ -88,7 +88,7 @@ func (e effects) SendStored(to cluster.NodeID, message *logpb.Message, key segme
 		}
 		switch {
 		case to == s.options.Self.ID:
-			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
+			s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
 		case message.GetFetched() != nil: // Its grant has charged the bytes.
 			s.sendMessage(to, message, body)
 		default:
@@ -110,7 +110,7 @@ func (e effects) WriteEntry(entry segmentlog.Entry) {
 		if err != nil {
 			s.options.Logger.Error("segment write failed", "stream", entry.Stream, "number", entry.Number, "error", err)
 		}
-		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleWriteResult(now, entry.Key, err) })
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleWriteResult(now, entry.Key, err) })
 	})
 }
 
@@ -123,7 +123,7 @@ func (e effects) ReadRecord(stream string) {
 		defer cancel()
 		record, err := s.options.Metadata.GetStream(ctx, stream)
 		s.metrics.countMetadataCall("read", err)
-		s.useNode(func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
 	})
 }
 
@@ -134,7 +134,7 @@ func (e effects) SwapRecord(record metadata.StreamRecord) {
 		defer cancel()
 		current, swapped, err := s.options.Metadata.SwapStream(ctx, record)
 		s.metrics.countMetadataCall("swap", err)
-		s.useNode(func(node *ownership.Node, now time.Time) {
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 			node.HandleSwapResult(now, record.Stream, current, swapped, err)
 		})
 	})
@@ -175,10 +175,10 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 	case *logpb.Message_LeaseAnswer:
 		r.service.handleLeaseAnswer(from, kind.LeaseAnswer)
 	default:
-		r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
+		r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
 	}
 }
 
 func (r receiver) HandleDisconnect(id cluster.NodeID) {
-	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.isHeartbeat) })
+	r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.isHeartbeat) })
 }

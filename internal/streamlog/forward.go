@@ -125,7 +125,7 @@ func (s *Service) explainTimeout(stream string) *api.Problem {
 		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "no owner of stream %q has answered: %v", stream, err)
 	}
 	var blocked *api.Problem
-	s.useNode(func(node *ownership.Node, _ time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
 		blocked = cmp.Or(node.ExplainBlockedRecovery(stream), node.ExplainDiskFaults(stream))
 	})
 	return cmp.Or(blocked, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,

@@ -57,7 +57,7 @@ func (s *Service) saveRecord(ctx context.Context, stream string, epoch uint64) e
 	go func() {
 		defer s.recordWrites.Release(1)
 		reportFailure := func(cause error) {
-			s.useNode(func(node *ownership.Node, now time.Time) { node.HandleRecordWriteFailure(now, cause) })
+			s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleRecordWriteFailure(now, cause) })
 		}
 		stall := time.AfterFunc(queueTimeout, func() { reportFailure(ownership.ErrDiskStalled) })
 		err := s.options.SaveRecord(stream, epoch)

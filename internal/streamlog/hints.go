@@ -44,7 +44,7 @@ func (s *Service) publishHints(ctx context.Context) {
 	publishedAt := make(map[string]time.Time)
 	for ok := true; ok; ok = timing.WaitForTick(ctx, hintInterval) {
 		var streams []string
-		s.useNode(func(node *ownership.Node, _ time.Time) {
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
 			streams = slices.AppendSeq(node.ListInterimCopies(), maps.Keys(node.ListRetained()))
 		})
 		maps.DeleteFunc(publishedAt, func(_ string, at time.Time) bool { return time.Since(at) > hintLifetime/2 })

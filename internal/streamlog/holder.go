@@ -82,7 +82,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.useNode(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
 	select {
 	case outcome := <-outcomes:
 		if outcome.NeedsKey {
@@ -140,7 +140,7 @@ func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outc
 // cancelStart takes stream offline if the key was revoked between the start of broadcastID and its first save. It does
 // not wait. If it fails, the broadcast ends at its timeout.
 func (s *Service) cancelStart(stream, broadcastID string) {
-	s.useNode(func(node *ownership.Node, now time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		node.SubmitRequest(now, ownership.Request{
 			Stream: stream, BroadcastID: broadcastID, End: true, CancelsStart: true,
 			Deadline: now.Add(queueTimeout), Respond: func(ownership.Outcome) {},
@@ -150,7 +150,7 @@ func (s *Service) cancelStart(stream, broadcastID string) {
 
 func (h localHolder) DescribeStream(ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption) (*logpb.DescribeResponse, error) {
 	response := &logpb.DescribeResponse{}
-	h.service.useNode(func(node *ownership.Node, now time.Time) {
+	h.service.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
 			node.InspectStream(now, request.Stream)
 		}
@@ -175,7 +175,7 @@ func (h localHolder) ReadSegment(ctx context.Context, request *logpb.ReadRequest
 
 func (h localHolder) RetainSegment(_ context.Context, request *logpb.RetainRequest, _ ...grpc.CallOption) (*logpb.RetainResponse, error) {
 	response := &logpb.RetainResponse{}
-	h.service.useNode(func(node *ownership.Node, now time.Time) {
+	h.service.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		if request.Segment == nil {
 			response.IsAccepting, response.Numbers = node.CanRetain(), node.ListRetained()[request.Stream]
 		} else if number := request.Segment.Number; h.service.mayBeRetained(number) && !h.service.isTakenDown(request.Stream, number) {
@@ -190,7 +190,7 @@ func (s *Service) lookUpSegment(request *logpb.ReadRequest) *logpb.ReadResponse 
 		return &logpb.ReadResponse{Status: logpb.ReadStatus_READ_STATUS_EXPIRED}
 	}
 	response := &logpb.ReadResponse{}
-	s.useNode(func(node *ownership.Node, now time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		response = node.LookUpTarget(now, request.Stream, getTarget(request))
 	})
 	return response

@@ -72,7 +72,7 @@ func (s *Service) pollLeaseGroups(ctx context.Context) {
 		var authorities []ownership.LeaseAuthority
 		sentAt := time.Now() // It precedes the list, so that no lease outlasts a change of the voters.
 		if s.options.Leases.IsRenewalOverdue() {
-			s.useNode(func(node *ownership.Node, _ time.Time) { authorities = node.ListLeaseAuthorities() })
+			s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { authorities = node.ListLeaseAuthorities() })
 		}
 		s.leaseAnswers.setAuthorities(authorities)
 		streamsByMember := make(map[cluster.NodeID][]string)

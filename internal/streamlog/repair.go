@@ -9,13 +9,13 @@ import (
 
 // GetRequiredRepairBps returns the rate that this server must send, so that no segment stays on one server for over 60 s.
 func (s *Service) GetRequiredRepairBps() (requiredBps int64) {
-	s.useNode(func(node *ownership.Node, now time.Time) { requiredBps = node.GetRequiredRepairBps(now) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { requiredBps = node.GetRequiredRepairBps(now) })
 	return requiredBps
 }
 
 // EstimateLargestRepairBytes returns the most that this server must send after the loss of one partner.
 func (s *Service) EstimateLargestRepairBytes() (byteCount int64) {
-	s.useNode(func(node *ownership.Node, _ time.Time) { byteCount = node.EstimateLargestRepairBytes() })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { byteCount = node.EstimateLargestRepairBytes() })
 	return byteCount
 }
 
@@ -24,5 +24,5 @@ type repairReceiver struct{ receiver }
 
 // HandleProgress implements peer.ProgressHandler.
 func (r repairReceiver) HandleProgress(from cluster.NodeID) {
-	r.service.useNode(func(node *ownership.Node, now time.Time) { node.HandleFetchProgress(now, from) })
+	r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleFetchProgress(now, from) })
 }

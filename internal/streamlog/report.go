@@ -59,7 +59,7 @@ func (s *Service) advanceReport(ctx context.Context, report *roundReport) error 
 		return nil
 	}
 	var streams []string
-	s.useNode(func(node *ownership.Node, _ time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
 		streams = slices.AppendSeq(node.ListStreams(), maps.Keys(node.ListRetained()))
 	})
 	slices.Sort(streams)

@@ -28,7 +28,7 @@ const (
 func (s *Service) repairUnrecorded(ctx context.Context) {
 	for time.Since(s.startedAt) <= ownership.Retention && timing.SleepFor(ctx, retainCheckInterval) {
 		var unrecorded map[string][]metadata.SegmentRecord
-		s.useNode(func(node *ownership.Node, _ time.Time) { unrecorded = node.ListUnrecorded(s.isTakenDown) })
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { unrecorded = node.ListUnrecorded(s.isTakenDown) })
 		var checks, copies errgroup.Group
 		checks.SetLimit(maxRetainCalls)
 		copies.SetLimit(maxRetainCalls)
@@ -52,7 +52,7 @@ func (s *Service) repairUnrecorded(ctx context.Context) {
 func (s *Service) findRetainers(ctx context.Context, stream string) map[string][]uint64 {
 	retainers := make(map[string][]uint64)
 	var ranking []cluster.NodeID
-	s.useNode(func(node *ownership.Node, _ time.Time) { ranking = node.RankRetainers(stream) })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { ranking = node.RankRetainers(stream) })
 	for _, id := range ranking {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 		response, _ := callHolder(ctx, s.holders, string(id), holder.RetainSegment, &logpb.RetainRequest{Stream: stream}) // An error means no answer.

@@ -56,7 +56,7 @@ func (s *Service) getKnownRoute(stream string) *logpb.Route {
 }
 
 func (s *Service) getKnownRecord(stream string) (record metadata.StreamRecord) {
-	s.useNode(func(node *ownership.Node, _ time.Time) { record = node.GetRecord(stream) })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { record = node.GetRecord(stream) })
 	return record
 }
 
@@ -79,7 +79,7 @@ func (s *Service) findRoute(ctx context.Context, stream string) *logpb.Route {
 
 // inspectStream makes this server read the record, and recover the stream if no holder runs.
 func (s *Service) inspectStream(stream string) {
-	s.useNode(func(node *ownership.Node, now time.Time) { node.InspectStream(now, stream) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.InspectStream(now, stream) })
 }
 
 // describeStream asks server id about a stream. It returns nil if the server does not answer.
@@ -92,7 +92,7 @@ func (s *Service) describeStream(ctx context.Context, id string, request *logpb.
 	}
 	s.routes.mergeRoute(request.Stream, response.Route)
 	for id, fault := range response.DiskFaults {
-		s.useNode(func(node *ownership.Node, _ time.Time) { node.HandleDiskReport(cluster.NodeID(id), fault) })
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { node.HandleDiskReport(cluster.NodeID(id), fault) })
 	}
 	return response
 }

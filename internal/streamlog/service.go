@@ -196,7 +196,7 @@ func New(options Options) (*Service, error) {
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
-	s.useNode(func(node *ownership.Node, _ time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
 		if node.EnterGeneration(numberFloor); s.options.Metadata.CheckHistoryIntact() == nil {
 			s.unconfirmedRecords = nil
 		}
@@ -238,7 +238,7 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	for timing.WaitForTick(ctx, ownership.TickInterval) {
-		s.useNode(func(node *ownership.Node, now time.Time) {
+		s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
 			node.HandleTick(now)
 			s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
@@ -259,23 +259,23 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
 func (s *Service) GetCopyBps() (copyBps int64) {
-	s.useNode(func(node *ownership.Node, _ time.Time) { copyBps = node.GetCopyBps() })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { copyBps = node.GetCopyBps() })
 	return copyBps
 }
 
 // GetRepairBps returns the rate to keep free for repair.
 func (s *Service) GetRepairBps() (repairBps int64) {
-	s.useNode(func(node *ownership.Node, now time.Time) { repairBps = node.GetRepairBps(now) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { repairBps = node.GetRepairBps(now) })
 	return repairBps
 }
 
 func (s *Service) getSummary() (summary ownership.Summary) {
-	s.useNode(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })
+	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { summary = node.GetSummary() })
 	return summary
 }
 
-// useNode calls use with exclusive access to the node, unless Run has stopped.
-func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
+// runWithNodeLock calls use with exclusive access to the node, unless Run has stopped.
+func (s *Service) runWithNodeLock(use func(node *ownership.Node, now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lifetime.Err() == nil {

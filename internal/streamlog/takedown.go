@@ -21,7 +21,7 @@ func (s *Service) ApplyTakedown(stream string, takedown metadata.Takedown) {
 		}
 	}
 	s.routes.mergeRoute(stream, &logpb.Route{Epoch: takedown.Epoch})
-	s.useNode(func(node *ownership.Node, now time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		node.DeleteRetained(stream, takedown.LastNumber)
 		node.SealEpoch(now, stream, takedown.Epoch-1)
 		node.RefreshRecord(now, stream)
@@ -37,7 +37,7 @@ func (s *Service) GetTakedown(stream string) metadata.Takedown {
 
 // ReportEpoch reports whether this process has sealed revocation.Epoch, and whether it has voted to close it.
 func (s *Service) ReportEpoch(revocation metadata.Revocation) (isSealed, hasVoted bool) {
-	s.useNode(func(node *ownership.Node, now time.Time) {
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		isSealed = node.IsEpochSealed(revocation.Stream, revocation.Epoch)
 		if revocation.Epoch > revocation.Takedown.Epoch {
 			node.InspectStream(now, revocation.Stream) // A jump replaces silent holders, and its owner reads the new key.

@@ -93,12 +93,12 @@ func uploadSource(ctx context.Context, uploader partUploader, source Source, rep
 		outcomes.addResult(client.PartResult{Part: <-queue, Err: errors.New("the broadcast ended before its upload")})
 	}
 	outcomes.finishSegment()
-	if ctx.Err() != nil {
-		return nil, nil
-	} else if err != nil {
-		return err, nil
+	if ctx.Err() == nil {
+		if uploadErr = err; err == nil {
+			sourceErr = <-sourceResult
+		}
 	}
-	return nil, <-sourceResult
+	return uploadErr, sourceErr
 }
 
 func closePublisher(ctx context.Context, publisher *client.Publisher, uploadErr, sourceErr error) error {

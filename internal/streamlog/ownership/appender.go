@@ -123,7 +123,7 @@ func (a *appender) advanceSave() {
 func (a *appender) handleAppend(record metadata.SegmentRecord, body []byte) {
 	s := a.stream
 	now := s.node.now
-	received := &unsavedEntry{SegmentRecord: record, body: body, replicating: true, replicatingAt: a.dateAppend()}
+	received := &unsavedEntry{SegmentRecord: record, body: body, replicating: true, replicatingAt: a.estimateAppendTime()}
 	switch {
 	case record.Epoch > s.record.Epoch:
 		a.earlyAppend = received
@@ -140,9 +140,9 @@ func (a *appender) handleAppend(record metadata.SegmentRecord, body []byte) {
 	}
 }
 
-// dateAppend returns a lower bound of the first exposure of an append that arrives now. After a
+// estimateAppendTime returns a lower bound of the first exposure of an append that arrives now. After a
 // pause or a partition, a takeover may have exposed it at any time since the last confirmation.
-func (a *appender) dateAppend() time.Time {
+func (a *appender) estimateAppendTime() time.Time {
 	s := a.stream
 	if s.detector.confirmedAt.IsZero() || s.node.now.Sub(s.detector.confirmedAt) <= silenceTimeout {
 		return s.node.now

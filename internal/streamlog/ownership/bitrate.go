@@ -68,7 +68,7 @@ func (q *requestQueue) awaitBitrateChange(upload *Request) bool {
 		declared.bitrateBps = cmp.Or(upload.BitrateBps, s.node.maxBitrateBps)
 	}
 	// A change counts as a broadcast start, and leaves half of the burst to real starts.
-	if s.record.AwaitsSegment || (declared != current && q.startsPaidUntil.Sub(now) < maxStartBurst/2*startInterval) {
+	if s.record.AwaitsSegment || (declared != current && q.startArrivalAt.Sub(now) < maxStartBurst/2*startInterval) {
 		*change = bitrateChange{declared, cmp.Or(change.requestedAt, now)}
 	}
 	return s.record.AwaitsSegment || (change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay)

@@ -144,7 +144,7 @@ func (co *coordinator) advanceTransition() {
 func (co *coordinator) isMetadataSilent() bool {
 	s := co.stream
 	isWaiting := s.access.reading || s.access.answeredAt.IsZero()
-	return isWaiting && s.node.now.Sub(timing.GetLater(co.transition.startedAt, s.access.answeredAt)) > cutOffDelay
+	return isWaiting && s.node.now.Sub(timing.GetLater(co.transition.startedAt, s.access.answeredAt)) > partitionDelay
 }
 
 // getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to

@@ -45,7 +45,7 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 		switch {
 		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
-		case hasSegments && !s.isVacant():
+		case hasSegments && !s.isUnassigned():
 			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition))})
 		}
 	}
@@ -77,5 +77,5 @@ func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 		}
 		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
 	})
-	return !s.access.known || isWitness || !s.isVacant() && s.isNamedIn(s.record)
+	return !s.access.known || isWitness || !s.isUnassigned() && s.isNamedIn(s.record)
 }

@@ -48,7 +48,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Epoch = max(next.Epoch, floor+1)
 	continueAbove(&next, floor)
 	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
-	if next.IsUnsealed = s.recoverer.recovery != nil || s.isVacant(); next.IsUnsealed {
+	if next.IsUnsealed = s.recoverer.recovery != nil || s.isUnassigned(); next.IsUnsealed {
 		continueAbove(&next, previous.ColdStartFloor)
 	}
 

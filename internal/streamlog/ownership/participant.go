@@ -14,7 +14,7 @@ import (
 type participant struct {
 	stream *stream
 
-	owedPrepares []owedPrepare
+	pendingPrepares []owedPrepare
 	// Until awaitEpochUntil the record is polled for the successor of closingEpoch, because a
 	// coordinator may die right after its swap.
 	closingEpoch    uint64
@@ -47,14 +47,14 @@ func (p *participant) handlePrepare(from cluster.NodeID, prepare *logpb.Prepare,
 		tailKey, tail.holderEpoch = tail.getKey(), prepare.Epoch+1
 		s.window.storeEntry(tail, body)
 	}
-	if owed := (owedPrepare{from, tailKey}); !slices.Contains(p.owedPrepares, owed) {
-		p.owedPrepares = append(p.owedPrepares, owed)
+	if owed := (owedPrepare{from, tailKey}); !slices.Contains(p.pendingPrepares, owed) {
+		p.pendingPrepares = append(p.pendingPrepares, owed)
 	}
 }
 
 func (p *participant) answerPrepares() {
 	s := p.stream
-	p.owedPrepares = slices.DeleteFunc(p.owedPrepares, func(owed owedPrepare) bool {
+	p.pendingPrepares = slices.DeleteFunc(p.pendingPrepares, func(owed owedPrepare) bool {
 		stored := s.window.entries[owed.tail]
 		if stored != nil && stored.isWriting {
 			return false

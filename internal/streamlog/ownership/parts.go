@@ -101,7 +101,7 @@ func (q *requestQueue) isPassed(request *Request) bool {
 // awaitsPredecessor reports whether request is a part that this server could save if an earlier upload were saved.
 func (q *requestQueue) awaitsPredecessor(request *Request) bool {
 	s := q.stream
-	return request.Part != nil && !request.Part.GetDiscontinuity() && (s.role == roleOwner || s.isVacant()) &&
+	return request.Part != nil && !request.Part.GetDiscontinuity() && (s.role == roleOwner || s.isUnassigned()) &&
 		s.getNextUploadID(request).precedes(request.getUploadID()) && !hasEnded(s.record, request.BroadcastID) && q.checkRendition(request) == nil
 }
 
@@ -119,7 +119,7 @@ func (q *requestQueue) findFirstReady() int {
 // explainMissingPredecessor returns the answer to an expired request if nothing but its predecessor has delayed it, or nil.
 func (q *requestQueue) explainMissingPredecessor(request *queuedRequest) *api.Problem {
 	s := q.stream
-	isCurrent := s.detector.isCurrent() || (s.isVacant() && s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime)
+	isCurrent := s.detector.isCurrent() || (s.isUnassigned() && s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime)
 	if !q.awaitsPredecessor(&request.Request) || !isCurrent || s.appender.pending != nil || s.coordinator.transition != nil {
 		return nil
 	}

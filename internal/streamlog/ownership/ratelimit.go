@@ -25,10 +25,10 @@ const (
 type rateLimit struct {
 	// encodedAt is when a real-time encoder had the last accepted segment.
 	encodedAt time.Time
-	// paidUntil is when the permitted rate has carried all accepted bytes.
-	paidUntil time.Time
-	// streamPaidUntil is the same for all broadcasts of the stream, at the highest bitrate that one may declare.
-	streamPaidUntil time.Time
+	// arrivalAt is the theoretical arrival time of the next byte, as in the generic cell rate algorithm.
+	arrivalAt time.Time
+	// streamArrivalAt is the same for all broadcasts of the stream, at the highest bitrate that one may declare.
+	streamArrivalAt time.Time
 }
 
 // checkRates returns the reason why request must wait, or nil.
@@ -38,20 +38,20 @@ func (q *requestQueue) checkRates(request *Request) *api.Problem {
 	newProblem := func(excess time.Duration, format string, arguments ...any) *api.Problem {
 		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, format, arguments...).WithRetryAfter(excess)
 	}
-	if excess := charged.paidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
+	if excess := charged.arrivalAt.Sub(now) - maxBurst - request.Duration; excess > 0 {
 		return newProblem(excess, "a segment of %d bytes exceeds the declared bitrate of %d bit/s", len(request.Body), q.getBitrate(request))
 	}
-	if excess := charged.streamPaidUntil.Sub(now) - maxBurst - request.Duration; excess > 0 {
+	if excess := charged.streamArrivalAt.Sub(now) - maxBurst - request.Duration; excess > 0 {
 		return newProblem(excess, "the broadcasts of stream %q together exceed the bitrate limit of %d bit/s", s.name, s.node.maxBitrateBps)
 	}
-	if excess := q.startsPaidUntil.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
+	if excess := q.startArrivalAt.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
 		return newProblem(excess, "stream %q may start %d broadcasts at once, and then one every %v", s.name, maxStartBurst, startInterval)
 	}
 	return nil
 }
 
 func (q *requestQueue) chargeBroadcastStart() {
-	q.startsPaidUntil = timing.GetLater(q.startsPaidUntil, q.stream.node.now).Add(startInterval)
+	q.startArrivalAt = timing.GetLater(q.startArrivalAt, q.stream.node.now).Add(startInterval)
 }
 
 // chargeUpload returns the state of the rate limit that includes request.
@@ -60,14 +60,14 @@ func (q *requestQueue) chargeUpload(request *Request) rateLimit {
 	index, _ := q.getRenditions(request).FindIndex(request.Rendition)
 	now, limit := s.node.now, q.rateLimits[index]
 	if request.BroadcastID != s.tail.SelectRenditionTail(request.Rendition).BroadcastID {
-		limit.encodedAt, limit.paidUntil = now, time.Time{}
+		limit.encodedAt, limit.arrivalAt = now, time.Time{}
 	}
 	limit.encodedAt = timing.GetEarlier(timing.GetLater(limit.encodedAt.Add(request.Duration), now.Add(-maxUploadDelay)), now)
 	getCost := func(bitrateBps int64) time.Duration {
 		return time.Duration(float64(8*len(request.Body)) / (rateTolerance * float64(bitrateBps)) * float64(time.Second))
 	}
 	bitrateBps := q.getBitrate(request)
-	limit.paidUntil = timing.GetLater(limit.paidUntil, limit.encodedAt).Add(getCost(bitrateBps))
-	limit.streamPaidUntil = timing.GetLater(limit.streamPaidUntil, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
+	limit.arrivalAt = timing.GetLater(limit.arrivalAt, limit.encodedAt).Add(getCost(bitrateBps))
+	limit.streamArrivalAt = timing.GetLater(limit.streamArrivalAt, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
 	return limit
 }

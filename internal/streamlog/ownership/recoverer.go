@@ -94,7 +94,7 @@ func (rc *recoverer) advanceRecovery() {
 	isRestartedHolder := s.isNamedIn(s.record)
 	// An inspection that finds only silence lasts until the jump is due.
 	isUnanswered := rc.recovery != nil && !rc.recovery.answered && now.Before(rc.inspectUntil.Add(2*jumpDelay))
-	if s.role != roleNone || !s.access.known || s.isVacant() || (!isRestartedHolder && !isUnanswered && now.After(rc.inspectUntil)) {
+	if s.role != roleNone || !s.access.known || s.isUnassigned() || (!isRestartedHolder && !isUnanswered && now.After(rc.inspectUntil)) {
 		rc.recovery = nil
 		return
 	}

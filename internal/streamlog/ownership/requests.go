@@ -101,9 +101,9 @@ type requestQueue struct {
 	deferred []*queuedRequest
 	// rateLimits is by the index of the rendition.
 	rateLimits [segment.MaxRenditionCount]rateLimit
-	// startsPaidUntil is when the permitted rate of broadcast starts has covered all starts.
-	startsPaidUntil time.Time
-	bitrateChange   bitrateChange
+	// startArrivalAt is the theoretical arrival time of the next broadcast start.
+	startArrivalAt time.Time
+	bitrateChange  bitrateChange
 }
 
 func (q *requestQueue) enterEpoch(previous metadata.StreamRecord) {
@@ -145,7 +145,7 @@ func (q *requestQueue) hasRoomFor(rendition string) bool {
 }
 
 func (q *requestQueue) isExpired(request *queuedRequest) bool {
-	return q.stream.node.now.After(request.Deadline) || q.isCutOff()
+	return q.stream.node.now.After(request.Deadline) || q.isPartitioned()
 }
 
 func (q *requestQueue) advanceRequests() {
@@ -176,7 +176,7 @@ func (q *requestQueue) advanceRequests() {
 		outcome.Record = s.record
 		request.Respond(*outcome)
 	}
-	if len(q.queued) > 0 && s.isVacant() { // Another server may have got the predecessor of a part.
+	if len(q.queued) > 0 && s.isUnassigned() { // Another server may have got the predecessor of a part.
 		s.access.ensureRecentRecord()
 	}
 	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
@@ -186,9 +186,9 @@ func (q *requestQueue) advanceRequests() {
 	}
 }
 
-// isCutOff reports whether an owner hears neither its backup nor the metadata store. The backup
+// isPartitioned reports whether an owner hears neither its backup nor the metadata store. The backup
 // has then probably taken over, so the broadcaster should try another server at once.
-func (q *requestQueue) isCutOff() bool {
+func (q *requestQueue) isPartitioned() bool {
 	s := q.stream
 	return s.role == roleOwner && s.coordinator.transition != nil && s.detector.hasPartnerFailed() && s.coordinator.isMetadataSilent()
 }
@@ -199,9 +199,9 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 	switch {
 	case s.role == roleNone && !s.access.ensureRecentRecord():
 		return nil
-	case s.role == roleNone && s.record.Owner.ID == s.node.self.ID && !s.isVacant():
+	case s.role == roleNone && s.record.Owner.ID == s.node.self.ID && !s.isUnassigned():
 		return nil // This server has restarted, and the next epoch is on its way.
-	case s.role != roleOwner && !s.isVacant():
+	case s.role != roleOwner && !s.isUnassigned():
 		return &Outcome{Redirected: true}
 	case !q.hasCurrentKey(request):
 		if s.access.swap != nil { // It may start the broadcast of request, which the record must show before a cancellation.
@@ -421,7 +421,7 @@ func (q *requestQueue) findBroadcastChange() *Request {
 // a broadcast appears as a request to end it.
 func (q *requestQueue) findRequestedChange() *Request {
 	s := q.stream
-	if (s.role != roleOwner && !s.isVacant()) || s.appender.pending != nil {
+	if (s.role != roleOwner && !s.isUnassigned()) || s.appender.pending != nil {
 		return nil
 	}
 	if s.role == roleOwner && s.record.BroadcastID != "" && hasEnded(s.record, s.record.BroadcastID) { // A restore has added the end.

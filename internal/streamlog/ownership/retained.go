@@ -41,7 +41,7 @@ func (r *repair) isRepairSource(key entryKey) bool {
 	s := r.stream
 	self := s.node.self.ID
 	switch closed, isInRange := s.record.FindRange(key.position); {
-	case s.isVacant() || s.window.entries[key] == nil:
+	case s.isUnassigned() || s.window.entries[key] == nil:
 		return false
 	case closed.Unresolved:
 		return slices.ContainsFunc(closed.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })

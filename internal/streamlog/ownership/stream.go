@@ -24,8 +24,8 @@ type phase int
 const (
 	// phaseUnknown precedes the first read of the record.
 	phaseUnknown phase = iota
-	// phaseVacant is a stream without holders. Any server may start an epoch.
-	phaseVacant
+	// phaseUnassigned is a stream without holders. Any server may start an epoch.
+	phaseUnassigned
 	// phaseBystander is an epoch of other processes.
 	phaseBystander
 	// phaseOpen is an epoch in which this server saves and confirms.
@@ -114,7 +114,7 @@ func (s *stream) getPhase() phase {
 	case !s.access.known:
 		return phaseUnknown
 	case s.record.Revision == 0 || s.record.Retired:
-		return phaseVacant
+		return phaseUnassigned
 	case s.role == roleNone:
 		return phaseBystander
 	case s.sealReason == reasonNone:
@@ -130,8 +130,8 @@ func (s *stream) isIdle() bool {
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 
-func (s *stream) isOpen() bool   { return s.getPhase() == phaseOpen }
-func (s *stream) isVacant() bool { return s.getPhase() == phaseVacant }
+func (s *stream) isOpen() bool       { return s.getPhase() == phaseOpen }
+func (s *stream) isUnassigned() bool { return s.getPhase() == phaseUnassigned }
 
 // isNamedIn reports whether this server, in this or an earlier process, is a holder of record.
 func (s *stream) isNamedIn(record metadata.StreamRecord) bool {

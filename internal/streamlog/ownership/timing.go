@@ -46,8 +46,8 @@ const (
 
 	// recordLifetime is how long a read of a record shows that the metadata store is reachable.
 	recordLifetime = time.Second
-	// cutOffDelay is the silence of the metadata store during a failover that fails queued uploads.
-	cutOffDelay          = 1200 * time.Millisecond
+	// partitionDelay is the silence of the metadata store during a failover that fails queued uploads.
+	partitionDelay       = 1200 * time.Millisecond
 	metadataRetryDelay   = 250 * time.Millisecond
 	recordRecheckDelay   = 3 * time.Second
 	inspectionInterval   = 30 * time.Second

@@ -20,7 +20,7 @@ func TestTimingsKeepTheirInequalities(t *testing.T) {
 		"a backup with a stalled disk hands over before that":      {writeTimeout + timeouts.PathAllowance, appendTimeout},
 		"a prepare is repeated before its answer expires":          {prepareRetryInterval + timeouts.PathAllowance, preparedLifetime},
 		"a near candidate answers before the next is asked":        {timeouts.PathAllowance, prepareHedgeDelay},
-		"a record is read again before the store counts as silent": {recordLifetime, cutOffDelay},
+		"a record is read again before the store counts as silent": {recordLifetime, partitionDelay},
 		"a publisher finds a new owner before its broadcast ends":  {publisherFailoverTime + DefaultDuration, resumeGrace},
 		"a takeover does not prolong a broadcast's timeout":        {resumeGrace, broadcastTimeout},
 		"a segment leaves the playlists before it expires":         {unlistedFetchTime + DefaultDuration + expiryScanInterval, unlistMargin},
