@@ -28,8 +28,8 @@ type Options struct {
 	DirectoryFlag        []string `help:"Extra flag for each directory node." sep:"none"`
 	IngressFlag          []string `help:"Extra flag for each ingress." sep:"none"`
 	NoIngress            bool     `help:"Do not start an ingress in each region."`
-	// NoReadToken lets a benchmark start a release that has no such setting.
-	NoReadToken bool `kong:"-"`
+	// NoOptionalSecrets omits the read token and the playback secret, so that a benchmark can start an earlier release.
+	NoOptionalSecrets bool `kong:"-"`
 }
 
 const (
@@ -119,7 +119,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 	serverFlags := append([]string{fmt.Sprintf("--capacity-mbps=%v", l.options.ServerCapacityMbps)}, l.options.ServerFlag...)
 	for regionIndex := range l.options.Regions {
 		directoryFlags := append([]string{"--admin-token-file=" + tokenPath}, l.options.DirectoryFlag...)
-		if !l.options.NoReadToken {
+		if !l.options.NoOptionalSecrets {
 			directoryFlags = slices.Insert(directoryFlags, 1, "--read-token-file="+readTokenPath)
 		}
 		if !l.options.NoIngress {
@@ -149,7 +149,7 @@ func (l *layout) buildManifest() (Manifest, error) {
 func (l *layout) addPlaybackSecret(manifest *Manifest) error {
 	const flag = "--playback-secret-file"
 	extraFlags := strings.Join(slices.Concat(l.options.ServerFlag, l.options.DirectoryFlag), " ")
-	if strings.Contains(extraFlags, flag) || os.Getenv("BITLARK_PLAYBACK_SECRET_FILE") != "" {
+	if l.options.NoOptionalSecrets || strings.Contains(extraFlags, flag) || os.Getenv("BITLARK_PLAYBACK_SECRET_FILE") != "" {
 		return nil
 	}
 	secretPath := filepath.Join(l.options.DataDir, "playback-secret")

@@ -35,7 +35,7 @@ const (
 // has the measured node. The measured server is thus a replica of every stream.
 func (t *trial) runBitlark(ctx context.Context) error {
 	options := devcluster.Options{
-		NoIngress: true, NoReadToken: true,
+		NoIngress: true, NoOptionalSecrets: true,
 		DataDir: filepath.Join(t.directory, "cluster"), Regions: 2, ServersPerRegion: 1, DirectoriesPerRegion: 1, ServerCapacityMbps: originCapacityMbps,
 	}
 	return devcluster.RunCluster(ctx, t.executable, options, func(manifest devcluster.Manifest) error {

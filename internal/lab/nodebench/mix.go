@@ -55,7 +55,7 @@ func newMixScenario(name string, viewerCount int) scenario {
 // The trial must end within a minute, after which the first streams move their backups too.
 func (t *trial) runMix(ctx context.Context) error {
 	options := devcluster.Options{
-		NoIngress: true, NoReadToken: true, DataDir: filepath.Join(t.directory, "cluster"), Regions: 1, ServersPerRegion: 2, DirectoriesPerRegion: 1, ServerCapacityMbps: originCapacityMbps,
+		NoIngress: true, NoOptionalSecrets: true, DataDir: filepath.Join(t.directory, "cluster"), Regions: 1, ServersPerRegion: 2, DirectoriesPerRegion: 1, ServerCapacityMbps: originCapacityMbps,
 	}
 	// These servers stand for a fleet, so they must not load the measured server's disk.
 	for _, id := range []string{"server-0-0", "server-0-1"} {
