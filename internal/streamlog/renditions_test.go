@@ -419,3 +419,18 @@ func TestFullQueueOfOneRenditionRefusesNoOtherRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlyPartsOfARenditionStayAsLongAsItsLastPart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 2, 3).servers[0]
+		server.expectPartSaved(t, convertToRendition(newPartUpload(0, 0), "high"), http.StatusCreated, 1)
+		server.publishRenditions(t, 0, "low", "audio")
+		server.publishRenditions(t, 1, "low", "audio")
+		time.Sleep(time.Minute)
+		server.expectPartSaved(t, convertToRendition(newPartUpload(0, 1, api.HeaderLastPart), "high"), http.StatusCreated, 1)
+		for index := range int(segment.WindowDuration / testSegmentDuration) {
+			server.publishRenditions(t, 2+index, listTestRenditions()...)
+		}
+		server.expectRenditionBody(t, "high", 1, fmt.Sprintf("high%shigh%s", makePartBody(0, 0), makePartBody(0, 1)))
+	})
+}
