@@ -110,6 +110,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [remaining-ffmpeg-losses](remaining-ffmpeg-losses.md): The remaining losses of ffmpeg's files
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
 - [renditions-from-encoders](renditions-from-encoders.md): Renditions from encoders
+- [renditions-log](renditions-log.md): Renditions in the log
 - [repair-rate-and-limits](repair-rate-and-limits.md): A repair starts at its rate; what no repair or scrub can do
 - [replica-sources](replica-sources.md): When a replica changes its source
 - [reproductions-after-the-rules](reproductions-after-the-rules.md): The reproductions after the redesign
