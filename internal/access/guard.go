@@ -36,7 +36,7 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 	var lease Lease
 	if err == nil {
 		lease = g.getLease(stream)
-		err = g.checkSignature(request, stream, lease.Policy)
+		err = g.checkSignature(request, stream, lease.Policy, time.Now())
 	}
 	switch {
 	case err != nil:
@@ -53,6 +53,12 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 func (g *Guard) MayContinueResponse(stream, signed string) bool {
 	lease := g.Leases.GetLease(stream)
 	return lease.IsValid() && (!lease.Policy.NeedsSignature() || signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
+}
+
+// CheckHeldRequest refuses a request that has waited since receivedAt, if stream has become private meanwhile. A signature
+// that has expired during the wait still counts.
+func (g *Guard) CheckHeldRequest(request *http.Request, stream string, receivedAt time.Time) error {
+	return g.checkSignature(request, stream, g.getLease(stream).Policy, receivedAt)
 }
 
 func (g *Guard) getLease(stream string) Lease {
@@ -74,10 +80,10 @@ func (g *Guard) authorizeResponse(request *http.Request, stream string, takedown
 	if lease.Policy.TakedownEpoch != takedownEpoch { // The handler may have selected its segment before that.
 		return fmt.Errorf("server %s has learned of a takedown of stream %s during this request", g.Self, stream)
 	}
-	return g.checkSignature(request, stream, lease.Policy)
+	return g.checkSignature(request, stream, lease.Policy, time.Now())
 }
 
-func (g *Guard) checkSignature(request *http.Request, stream string, policy Policy) error {
+func (g *Guard) checkSignature(request *http.Request, stream string, policy Policy, now time.Time) error {
 	if !policy.NeedsSignature() {
 		return nil
 	}
@@ -89,7 +95,7 @@ func (g *Guard) checkSignature(request *http.Request, stream string, policy Poli
 	if signed != "" && len(secrets) == 0 {
 		return fmt.Errorf("stream %s is private, and node %s has no playback secret", stream, g.Self)
 	}
-	if cause := signature.VerifySignature(secrets, stream, signed, time.Now()); cause != nil {
+	if cause := signature.VerifySignature(secrets, stream, signed, now); cause != nil {
 		return api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
 	}
 	return nil

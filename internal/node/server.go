@@ -176,6 +176,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.delivery.RegisterRoutes(mux)
 	s.playback = hls.New(hls.Options{
 		Self: s.self, Delivery: s.delivery, Window: keyedWindow{s}, ReportFetch: s.ingest.ReportFetch, Roster: s.metadata, Signer: s.signer, Logger: s.Logger, Metrics: s.Metrics,
+		CheckHeldRequest: guard.CheckHeldRequest,
 	})
 	s.playback.RegisterRoutes(mux)
 	hlsUpload := hlsupload.New(hlsupload.Options{

@@ -66,6 +66,8 @@ type Window interface {
 type Options struct {
 	// ReportFetch, unless nil, gets the result of each request for a segment. It must not block.
 	ReportFetch func(stream string, number uint64, result error)
+	// CheckHeldRequest, unless nil, is access.Guard.CheckHeldRequest.
+	CheckHeldRequest func(request *http.Request, stream string, receivedAt time.Time) error
 
 	Self     cluster.Member
 	Delivery *delivery.Service

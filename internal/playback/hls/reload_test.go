@@ -2,11 +2,14 @@ package hls
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
+	"bitlark.example/bitlark/internal/access/accesstest"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -54,6 +57,27 @@ func TestBlockingReloadGetsItsSegmentOrAnError(t *testing.T) {
 			}
 			if f.finalizeEnd(); !f.fetchPlaylist(t, target).Endlist || time.Since(startedAt) != testCase.elapsed {
 				t.Errorf("%s: an ended playlist was not sent at once", testCase.query)
+			}
+		})
+	}
+}
+
+func TestHeldReloadIsRefusedOnceItsStreamIsPrivate(t *testing.T) {
+	for _, query := range []string{"?_HLS_msn=4", ""} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.saveSegments(3, setDuration(8*time.Second))
+			request, response := httptest.NewRequest(http.MethodGet, f.joinStream(t, "index.m3u8")+query, nil), httptest.NewRecorder()
+			if query == "" { // Chromium's reload waits for a segment that its previous one has not listed.
+				request.Header.Set("Range", "bytes=0-")
+				f.mux.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			policies, sentAt := new(accesstest.Policies), time.Now()
+			f.service.options.CheckHeldRequest = (&access.Guard{Policies: policies}).CheckHeldRequest
+			time.AfterFunc(time.Second, func() { policies.MergePolicy("show", access.Policy{Access: 1}) })
+			defer time.AfterFunc(7*time.Second, func() { f.saveSegments(1, nil) }).Stop()
+			if f.mux.ServeHTTP(response, request); response.Code != http.StatusForbidden {
+				t.Errorf("response to the query %q = %d %q after %v, expected 403", query, response.Code, response.Body, time.Since(sentAt))
 			}
 		})
 	}

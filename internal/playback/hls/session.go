@@ -79,9 +79,16 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		needsUnseenSegment := resource == resourcePlaylist && directive.awaited.MediaSequence == 0 && request.Header.Get("Range") != ""
 		if needsUnseenSegment {
 			s.extendSlot(path.getSlotClaims(), timeouts.SlotLease)
+			directive.receivedAt = time.Now()
 			s.catalog.waitForUnseenSegment(request.Context(), path)
 		}
-		if err = s.serveSessionFile(writer, request, path, parsed, directive); errors.Is(err, errSegmentAwaited) {
+		if isHeld := needsUnseenSegment || !directive.blockedAt.IsZero(); isHeld && s.options.CheckHeldRequest != nil {
+			err = s.options.CheckHeldRequest(request, path.stream, directive.receivedAt)
+		}
+		if err == nil {
+			err = s.serveSessionFile(writer, request, path, parsed, directive)
+		}
+		if errors.Is(err, errSegmentAwaited) {
 			for _, name := range []string{api.HeaderRaid, api.HeaderRaidDelay, api.HeaderRaidID} { // The raid may be canceled during the next wait.
 				delete(writer.Header(), name)
 			}
