@@ -26,7 +26,7 @@ type RecordCommand struct {
 	archive.StoreOptions
 	Start              time.Time `placeholder:"TIME" help:"Record only a clip from this program date time, in RFC 3339, and exit."`
 	End                time.Time `placeholder:"TIME" help:"The end of the clip."`
-	Rendition          string    `help:"Record this rendition of each broadcast that has it. Default: the highest bitrate."`
+	Rendition          string    `help:"Record this rendition, and no broadcast that lacks it. Default: the highest bitrate."`
 	PlaybackSecretFile string    `type:"path" help:"The nodes' playback-secret-file, for streams that are or become private."`
 }
 
@@ -49,7 +49,7 @@ func (c *RecordCommand) Run(ctx context.Context) error {
 		}
 		root := strings.TrimSuffix(strings.ToLower(stream)+"."+c.Rendition, ".")
 		if !slices.ContainsFunc(recorders, func(other *archive.Recorder) bool { return other.Root == root }) {
-			recorders = append(recorders, &archive.Recorder{Window: window, Store: store, Root: root, Logger: slog.With("stream", stream)})
+			recorders = append(recorders, &archive.Recorder{Window: window, Store: store, Root: root, Rendition: c.Rendition, Logger: slog.With("stream", stream)})
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)

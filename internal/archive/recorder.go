@@ -41,13 +41,17 @@ type Recorder struct {
 	Window Window
 	Store  Store
 	// Root is the directory of the archive in Store.
-	Root   string
-	Logger *slog.Logger
+	Root string
+	// Rendition, unless "", is the only rendition to record. Window lists the default one in a broadcast that lacks it.
+	Rendition string
+	Logger    *slog.Logger
 
 	// current is nil after a failed write.
 	current *recording
 	// idleAt is the start of the latest poll at which the last recorded segment was known to end its broadcast and the window.
 	idleAt time.Time
+	// omittedNumber is the latest segment of a broadcast without Rendition.
+	omittedNumber uint64
 }
 
 // RecordStream records the window and all later segments until ctx ends. It fails only if it cannot read the archive at its start.
@@ -57,7 +61,7 @@ func (r *Recorder) RecordStream(ctx context.Context) error {
 	}
 	r.Logger.Info("recording", "playlist", path.Join(r.Root, playlistName), "after_segment", r.current.lastNumber)
 	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.SleepFor(ctx, pollInterval) {
-		_, err := r.pollWindow(ctx, func(listing client.WindowListing) ([]client.WindowSegment, error) { return listing.Segments, nil })
+		_, err := r.pollWindow(ctx, func(listing client.WindowListing) (client.WindowListing, error) { return listing, nil })
 		isFailing := err != nil && !errors.Is(err, client.ErrStreamOffline) && ctx.Err() == nil
 		if isFailing && !wasFailing {
 			r.Logger.Error("the recording is interrupted; it loses segments if this lasts 4 minutes", "error", err)
@@ -77,8 +81,9 @@ func (r *Recorder) RecordClip(ctx context.Context, start, end time.Time) error {
 	}
 	for failureCount := 0; ; {
 		isLate := time.Since(end) > clipEndDelay
-		listing, err := r.pollWindow(ctx, func(listing client.WindowListing) ([]client.WindowSegment, error) {
-			return listing.SelectRange(start, end)
+		listing, err := r.pollWindow(ctx, func(listing client.WindowListing) (client.WindowListing, error) {
+			segments, err := listing.SelectRange(start, end)
+			return client.WindowListing{Segments: segments, IsComplete: true}, err
 		})
 		problem, isProblem := errors.AsType[*client.Problem](err)
 		isEmpty := errors.Is(err, client.ErrStreamOffline) || isProblem && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone)
@@ -92,6 +97,8 @@ func (r *Recorder) RecordClip(ctx context.Context, start, end time.Time) error {
 			}
 		case !isLate && !hasReachedEnd:
 			failureCount = 0
+		case r.current.lastNumber == 0 && r.omittedNumber != 0:
+			return fmt.Errorf("rendition is %q, which no broadcast of that time has", r.Rendition)
 		case r.current.lastNumber == 0:
 			return cmp.Or(err, client.ErrSegmentExpired)
 		default:
@@ -113,23 +120,23 @@ func (r *Recorder) readArchive(ctx context.Context) (err error) {
 }
 
 // pollWindow records the result of selectSegments. It returns nil if none of them is left.
-func (r *Recorder) pollWindow(ctx context.Context, selectSegments func(client.WindowListing) ([]client.WindowSegment, error)) (client.WindowListing, error) {
+func (r *Recorder) pollWindow(ctx context.Context, selectSegments func(client.WindowListing) (client.WindowListing, error)) (client.WindowListing, error) {
 	if err := r.readArchive(ctx); err != nil {
 		return client.WindowListing{}, err
 	}
 	startedAt := time.Now()
 	listing, err := r.Window.ListSegments(ctx)
-	var selected []client.WindowSegment
+	var selected client.WindowListing
 	if err == nil {
 		selected, err = selectSegments(listing)
 	}
 	if err == nil {
 		var storeErr error
-		if err, storeErr = r.copySegments(ctx, selected, listing.IsComplete); storeErr != nil {
+		if err, storeErr = r.copySegments(ctx, selected.Segments, selected.IsComplete); storeErr != nil {
 			r.current, err = nil, storeErr
 		}
 	}
-	isCaughtUp := err == nil && listing.IsComplete && len(selected) > 0
+	isCaughtUp := err == nil && listing.IsComplete && len(selected.Segments) > 0
 	if isCaughtUp && time.Since(r.current.getLastEntry().ProgramTime) > minIdleTime || errors.Is(err, client.ErrStreamOffline) && r.isIdle() {
 		r.idleAt = startedAt
 	}
@@ -148,11 +155,11 @@ func (r *Recorder) copySegments(ctx context.Context, segments []client.WindowSeg
 			continue
 		}
 		mayWait := time.Since(listed.ProgramTime) < maxAwaitedAge
-		if !isComplete && mayWait && previousNumber != 0 && listed.PreviousNumber > previousNumber {
+		if !isComplete && mayWait && listed.PreviousNumber > previousNumber {
 			fetchErr = fmt.Errorf("segment %d is being repaired", listed.PreviousNumber)
 			break
 		}
-		if previousNumber = listed.Number; listed.IsGap {
+		if previousNumber = listed.Number; r.omitOtherRendition(listed) || listed.IsGap {
 			continue
 		}
 		body, err := r.Window.FetchSegment(ctx, listed)
@@ -170,6 +177,18 @@ func (r *Recorder) copySegments(ctx context.Context, segments []client.WindowSeg
 		}
 	}
 	return fetchErr, r.current.commitPlaylist(ctx)
+}
+
+// omitOtherRendition reports whether the broadcast of listed lacks Rendition. It logs the start of each run of such segments.
+func (r *Recorder) omitOtherRendition(listed client.WindowSegment) bool {
+	if r.Rendition == "" || listed.Rendition == r.Rendition {
+		return false
+	}
+	if r.omittedNumber == 0 || listed.PreviousNumber > r.omittedNumber {
+		r.Logger.Error("the broadcast lacks the rendition, and is not recorded", "rendition", r.Rendition, "default_rendition", listed.Rendition, "segment", listed.Number)
+	}
+	r.omittedNumber = max(r.omittedNumber, listed.Number)
+	return true
 }
 
 // isIdle reports whether each segment after the last recorded one is still in the window.

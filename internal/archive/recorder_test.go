@@ -26,6 +26,7 @@ type fixture struct {
 	schedule []client.WindowSegment
 	// missingNumber is being repaired.
 	missingNumber uint64
+	rendition     string
 	files         map[string][]byte
 	// The write with the count failingWrite fails, after its effect if isFailureApplied.
 	writeCount, failingWrite int
@@ -83,7 +84,7 @@ func (f *fixture) WriteFile(_ context.Context, name, _ string, content []byte) e
 }
 
 func (f *fixture) newRecorder() *Recorder {
-	return &Recorder{Window: f, Store: f, Root: "show", Logger: slog.New(slog.DiscardHandler)}
+	return &Recorder{Window: f, Store: f, Root: "show", Rendition: f.rendition, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // runRecorder stands for one process.
@@ -164,6 +165,40 @@ func TestRecorderWaitsForARepairUntilTheSuccessorsWouldExpire(t *testing.T) {
 			f.checkArchive(expected)
 		})
 	}
+}
+
+func TestRecorderThatStartsDuringARepairKeepsTheOldestSegment(t *testing.T) {
+	runWithFixture(t, "segment 1 is missing", func(f *fixture) {
+		f.scheduleBroadcast(-time.Minute, 0, 1, 20, media.ContentTypeMPEGTS)
+		f.missingNumber = 1
+		f.runRecorder(time.Minute)
+		f.missingNumber = 0
+		f.runRecorder(time.Minute)
+		f.checkArchive("1-20")
+	})
+}
+
+func TestRecorderOmitsABroadcastThatLacksItsRendition(t *testing.T) {
+	scheduleRenditions := func(f *fixture) {
+		f.rendition = "720p"
+		for index, name := range []string{"720p", "1080p", "", "720p"} {
+			number := uint64(index + 1)
+			f.scheduleBroadcast(time.Duration(index)*10*time.Second, number-1, number, number, media.ContentTypeMPEGTS)
+			f.schedule[index].Rendition = name
+		}
+	}
+	runWithFixture(t, "stream", func(f *fixture) {
+		scheduleRenditions(f)
+		f.runRecorder(time.Minute)
+		f.checkArchive("1-1 gap:2-3 4-4")
+	})
+	runWithFixture(t, "clip", func(f *fixture) {
+		scheduleRenditions(f)
+		err := f.newRecorder().RecordClip(f.t.Context(), time.Now().Add(5*time.Second), time.Now().Add(25*time.Second))
+		if f.checkArchive(""); err == nil || !strings.Contains(err.Error(), `rendition is "720p"`) {
+			f.t.Errorf("RecordClip = %v, expected an error that names the rendition", err)
+		}
+	})
 }
 
 func TestRecorderFollowsLaterBroadcasts(t *testing.T) {
