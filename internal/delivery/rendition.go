@@ -91,9 +91,10 @@ func (s *Session) followRendition(ctx context.Context) error {
 	return nil
 }
 
-// ErrRiseDenied refuses an HLS player a higher rendition. The player keeps its slot, and a repetition would only delay its return to the lower one.
-var ErrRiseDenied error = api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
-	"the server has no capacity for a higher rendition; the previous one continues").WithRetryAfter(keptReservationDuration)
+// ErrRiseDenied refuses an HLS player a higher rendition. The player keeps its slot. hls.js repeats a 5xx until its
+// buffer is empty, and ExoPlayer changes its variant after only a few statuses, so both need 403 to return to the lower one.
+var ErrRiseDenied error = api.NewProblem(http.StatusForbidden, api.ProblemNoCapacity,
+	"the server has no capacity for a higher rendition; the previous one continues")
 
 // canReserve reports whether raised may grow to bitrateBps.
 func (t *slotTable) canReserve(raised *slot, bitrateBps int64) bool {

@@ -87,8 +87,8 @@ func TestDeniedRiseIsNotHeld(t *testing.T) {
 		f := newRenditionFixture(t)
 		f.saveSegments(3, nil)
 		f.openErrors = []error{delivery.ErrRiseDenied} // A second attempt would succeed.
-		if actual := f.sendGet(f.buildPath(1, "high~media.m3u8")).Code; actual != http.StatusServiceUnavailable {
-			t.Errorf("status = %d, expected 503", actual)
+		if actual := f.sendGet(f.buildPath(1, "high~media.m3u8")).Code; actual != http.StatusForbidden {
+			t.Errorf("status = %d, expected 403", actual)
 		}
 	})
 }
