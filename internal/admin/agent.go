@@ -134,7 +134,10 @@ func callNodeWithBody[Result any](ctx context.Context, transport http.RoundTripp
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		defer response.Body.Close()
+		deferred, isDeferred := any(&result).(interface{ readBody(io.Reader) error })
 		switch problem := new(api.Problem); {
+		case response.StatusCode == http.StatusOK && isDeferred:
+			err = deferred.readBody(response.Body)
 		case response.StatusCode == http.StatusOK:
 			err = json.NewDecoder(response.Body).Decode(&result)
 		case json.NewDecoder(response.Body).Decode(problem) == nil && problem.Type == api.ProblemNodeInUse:

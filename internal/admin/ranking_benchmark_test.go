@@ -60,6 +60,7 @@ func BenchmarkListByViewers(b *testing.B) {
 			f.handlers = handlers
 			b.ReportMetric(measureCPUTime(func() { f.entry.collectOwnStreams(b.Context(), health.Selection{IncludesAll: true}) }).Seconds()*1000, "region-cpu-ms")
 			f.recordResponses(pathStreams)
+			f.entry.ownStreams.latest = nil
 			b.ReportMetric(measureCPUTime(func() { f.entry.rankStreams(b.Context(), nil) }).Seconds()*1000, "ranking-cpu-ms")
 			time.Sleep(cacheLifetime)
 			peertest.StartService(b, f.entry.RunRanking)

@@ -59,9 +59,10 @@ func TestPagesByViewersKeepTheirOrderWhileCountsChange(t *testing.T) {
 		f := newFakeFleet(t, 28, 250)
 		directory := &changingDirectory{Directory: f.entry.options.Directory}
 		f.entry.options.Directory = directory
+		allNames := f.names // Each ranking writes that field.
 		peertest.StartService(t, f.entry.RunRanking)
 		first := f.getRankedPage(t, "", 100)
-		raided, ended := f.names[240], f.names[150]
+		raided, ended := allNames[240], allNames[150]
 		directory.raidedStream.Store(raided)
 		directory.endedStream.Store(ended)
 		streams := first.Streams
@@ -72,7 +73,7 @@ func TestPagesByViewersKeepTheirOrderWhileCountsChange(t *testing.T) {
 		var names []string
 		for index, stream := range streams {
 			names = append(names, stream.Name)
-			if expected := 1000 / (slices.Index(f.names, stream.Name) + 1); stream.ViewerCount != expected || index > 0 && expected > streams[index-1].ViewerCount ||
+			if expected := 1000 / (slices.Index(allNames, stream.Name) + 1); stream.ViewerCount != expected || index > 0 && expected > streams[index-1].ViewerCount ||
 				!stream.StartedAt.Equal(time.UnixMilli(1500)) || stream.BitrateBps == 0 {
 				t.Fatalf("element %d = %+v, expected %d viewers in descending order, a start and a bitrate", index, stream, expected)
 			}

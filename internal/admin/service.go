@@ -73,12 +73,15 @@ type Service struct {
 	// ownStreams has all streams of this region, in ownEntryCount map entries.
 	ownStreams    cachedValue[streamReport]
 	ownEntryCount atomic.Int64
+	decoders      chan struct{}
 	ranker        *ranker
 	usage         usageCache
 }
 
 // New returns a Service. The caller must call RunRanking.
-func New(options Options) *Service { return &Service{options: options, ranker: newRanker()} }
+func New(options Options) *Service {
+	return &Service{options: options, ranker: newRanker(), decoders: newDecoderSemaphore()}
+}
 
 // RegisterRoutes adds the public routes, which need the admin token, to mux.
 func (s *Service) RegisterRoutes(mux *access.Mux) {

@@ -63,7 +63,7 @@ func (s *Service) collectStreams(ctx context.Context, selection health.Selection
 		if slices.Contains(silentRegions, region) {
 			return unreachable
 		}
-		return readRegion(ctx, s.options.Transport, roster, region, pathStreams+formatSelection(selection), func(ctx context.Context) streamReport {
+		return readLargeReport(ctx, s, roster, region, pathStreams+formatSelection(selection), func(ctx context.Context) streamReport {
 			unreachable.Uploads, _ = s.pollUploads(ctx, region, selection, regionTimeout)
 			return unreachable
 		})

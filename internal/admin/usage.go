@@ -124,7 +124,7 @@ func (s *Service) collectUsage(ctx context.Context, minute time.Time) api.UsageP
 		if region == s.options.Self.Region {
 			return s.pollUsage(ctx, region, minute, regionTimeout)
 		}
-		return readRegion(ctx, s.options.Transport, roster, region, formatUsagePath(minute), func(ctx context.Context) usageReport {
+		return readLargeReport(ctx, s, roster, region, formatUsagePath(minute), func(ctx context.Context) usageReport {
 			return s.pollUsage(ctx, region, minute, regionTimeout)
 		})
 	}))
