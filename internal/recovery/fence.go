@@ -33,14 +33,17 @@ func buildFenceWrites() []clientv3.Op {
 func (m *Participant) JoinGeneration(ctx context.Context) bool {
 	failureLog := rate.Sometimes{Interval: store.FailureLogInterval}
 	for {
-		err := m.fenceUnfinishedRestore(ctx)
-		if err == nil {
+		// A restart of all nodes waits for each of these round trips, so none repeats what an earlier one has shown.
+		found, err := m.fenceUnfinishedRestore(ctx)
+		if own := m.etcd.GetPosition().Generation; err == nil && (own.ID == "" || found != own) {
 			err = m.adoptGeneration(ctx)
 		}
 		if err == nil {
 			err = m.createFirstCheckpoint(ctx)
 		}
-		if err == nil || errors.Is(err, store.ErrHistoryLost) {
+		if err == nil {
+			_ = m.etcd.DetectColdStart(ctx) // As in checkHistory.
+		} else if errors.Is(err, store.ErrHistoryLost) {
 			err = m.checkHistory(ctx)
 		}
 		if err == nil || errors.Is(err, ErrRestored) { // guardHistory reports the restore.

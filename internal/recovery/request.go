@@ -45,7 +45,7 @@ func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any,
 	if err := m.checkMembersAgree(ctx); err != nil {
 		return err
 	}
-	if err := m.fenceUnfinishedRestore(ctx); err != nil {
+	if _, err := m.fenceUnfinishedRestore(ctx); err != nil {
 		return err
 	}
 	if err := m.ensureOpenFence(ctx, request.NumberFloor); err != nil {
