@@ -39,7 +39,7 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
-		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt)
+		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt, p.minHandshakeOverdueAt)
 		// An outage has ended, at the same point of every viewer's rotation. An entry would only redirect them to such a queue.
 		if p.hasFailedDial {
 			p.hasFailedDial, p.candidates.returnCount = false, 0
@@ -191,7 +191,7 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if failed.stage == stageReceiving && now-failed.answeredAt < timeouts.HeaderDeadline && !isLoop {
 		p.state, p.node = stateRepeating, failed.node
 	} else {
-		p.minOverdueAt = -Never
+		p.minOverdueAt, p.minHandshakeOverdueAt = -Never, max(p.minHandshakeOverdueAt, p.minOverdueAt)
 	}
 	p.hasLostBody = p.hasLostBody || failed.stage == stageReceiving
 }

@@ -107,14 +107,17 @@ type Policy[Node comparable] struct {
 	notBefore time.Duration
 	// minOverdueAt is the end of the silence timeout of the viewer's server. No attempt is overdue
 	// earlier, so a planned move or the retry of a lost body has time for its handshake.
-	minOverdueAt     time.Duration
-	refusalCount     int
-	firstRefusedAt   time.Duration // Since the last complete response, or Never.
-	hasLostBody      bool          // Since the last complete response.
-	forbidsRedirect  bool
-	longTimeoutUntil time.Duration
-	expectsParts     bool
-	hasFailedDial    bool // Since the last TCP handshake.
+	minOverdueAt time.Duration
+	// minHandshakeOverdueAt is what minOverdueAt was when the server's connection broke. A standby that accepts the connection has that time,
+	// which a paused server would have taken too. It is probably busy with other resumes, and a second handshake would add to that.
+	minHandshakeOverdueAt time.Duration
+	refusalCount          int
+	firstRefusedAt        time.Duration // Since the last complete response, or Never.
+	hasLostBody           bool          // Since the last complete response.
+	forbidsRedirect       bool
+	longTimeoutUntil      time.Duration
+	expectsParts          bool
+	hasFailedDial         bool // Since the last TCP handshake.
 	// preparesFrom is the start of the first poll to which rule 5 applies. It is Never until a TLS handshake has been reported.
 	preparesFrom time.Duration
 }
@@ -125,7 +128,7 @@ func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration,
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
 		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
-		preparesFrom: Never,
+		minHandshakeOverdueAt: -Never, preparesFrom: Never,
 	}
 }
 

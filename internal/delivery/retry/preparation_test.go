@@ -61,3 +61,12 @@ func TestSlowServerCausesOnePreparationInEachSlotLease(t *testing.T) {
 	p.expectAttempt("own", polledAt)
 	p.expectAttempt("near", polledAt+timeouts.SilenceTimeout)
 }
+
+func TestBusyStandbyHasTheRestOfACrashedServersSilenceTimeout(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.now = time.Second
+	p.RecordFailure(p.now, poll)
+	p.RecordDial(p.now, p.expectAttempt("near", time.Second)) // Its host is lost too.
+	p.connectSilently(p.expectAttempt("far", 1200*millisecond))
+	p.expectAttempt("own", timeouts.SilenceTimeout)
+}
