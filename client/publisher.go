@@ -103,6 +103,7 @@ type broadcastState struct {
 	isOpened bool
 	// maxBitrateBps is the cluster's maximum, or 0 if it is unknown.
 	maxBitrateBps int64
+	backup        backupConnection
 
 	mu          sync.Mutex // Guards the fields below.
 	baseURLs    []string   // The latest upload_urls, then options.URLs.
@@ -236,6 +237,7 @@ func (p *Publisher) computeUploadDeadline(completedAt time.Time) time.Time {
 // Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s.
 func (p *Publisher) Close(ctx context.Context) error {
 	defer closeDefaultTransport(p.options.Transport)
+	p.backup.cancelRequest()
 	wasClosed := p.isClosed
 	p.isClosed = true
 	if wasClosed || (p.nextIndex == 0 && !p.isOpened && len(p.renditionPublishers) == 0) {
@@ -326,6 +328,8 @@ func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
 		uploadURLs = []string{responderURL}
 	} else if request.isHedged {
 		uploadURLs = slices.Insert(uploadURLs, 1, responderURL)
+	} else if len(uploadURLs) > 1 {
+		p.backup.keepOpen(p.options.Transport, uploadURLs[1])
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

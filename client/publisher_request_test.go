@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -144,4 +145,30 @@ func TestUploadReturnsToTheOwnerAfterAnOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPublisherKeepsAConnectionToTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		acknowledge := func(*http.Request) (*http.Response, error) {
+			return buildResponse(func(writer http.ResponseWriter) {
+				api.WriteUploadResult(writer, api.UploadResult{Number: 17, UploadURLs: []string{"https://owner", "https://backup"}}, true)
+			})
+		}
+		transport := &fakeTransport{nodes: map[string]fakeNode{"owner": acknowledge, "backup": hangRequest}}
+		publisher, _ := NewPublisher(PublisherOptions{URLs: []string{"https://owner"}, Stream: "a", Key: "k", Transport: transport})
+		for range 21 {
+			if elapsed, err := publishSegment(t, publisher); err != nil || elapsed != 0 {
+				t.Fatalf("PublishSegment = %v after %v, expected no wait for a silent backup", err, elapsed)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		actual := slices.DeleteFunc(transport.listURLs(), func(url string) bool { return strings.HasPrefix(url, "https://owner") })
+		if expected := slices.Repeat([]string{"https://backup/healthz"}, 3); !slices.Equal(actual, expected) {
+			t.Errorf("other requests in 42s = %q, expected %q", actual, expected)
+		}
+		transport.setNode("owner", acknowledgeUpload)
+		if err := publisher.Close(t.Context()); err != nil { // The bubble fails if a request outlives it.
+			t.Error(err)
+		}
+	})
 }

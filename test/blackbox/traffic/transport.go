@@ -59,6 +59,9 @@ func (t *tokenAges) getAge(token string, offset time.Duration) time.Duration {
 
 // RoundTrip records a live segment when its last byte has been read, and any other response at once.
 func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/healthz" && t.cluster.FindNodeID(request.URL.String()) != "" { // It only keeps a publisher's connection open.
+		return t.next.RoundTrip(request)
+	}
 	exchange := t.describeRequest(request)
 	exchange.Node, exchange.StartedAt = t.cluster.FindNodeID(request.URL.String()), t.getOffset()
 	if exchange.Kind == history.KindLive {

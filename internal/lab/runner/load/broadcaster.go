@@ -35,6 +35,7 @@ func (w *worker) runBroadcaster(ctx context.Context, streamIndex int, fetcher *f
 	publishContext, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
 	defer cancel()
 	connections := w.newPooledTransport(stream.HomeRegion)
+	connections.IdleConnTimeout = 90 * time.Second // As in the default transport of client.Publisher, which keeps one to the backup.
 	defer connections.CloseIdleConnections()
 	b := &broadcaster{worker: w, index: streamIndex, stream: stream, fetcher: fetcher, transport: w.recorder.WrapPublisherTransport(connections)}
 
