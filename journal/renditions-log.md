@@ -36,7 +36,8 @@ A stream without renditions has none of the new fields, so its stored bytes are 
 | At the bound of pending numbers, a lagging rendition's own upload caused the gap that refused it | The test of that bound | The oldest number is closed only when another begins |
 | One rendition's burst filled the queue, and heartbeats got 503 | The ingress with eight renditions | The limit is for each rendition |
 | After a restart or jump, a broadcast with other renditions could prove an older number than a selector had | Reading | No proof until that rendition has closed a number. The model now checks it |
-| A viewer that switches right after a segment that is closed short got no discontinuity | The black-box check, 4 times in 7 minutes | In delivery |
+| A rendition that skipped an index, or returned ahead of another, took the skipped indexes from the one that lagged | A model's review | Up to 10 such indexes get numbers, unless all renditions are level. A skip by all can then leave numbers that are gaps in each |
+| A viewer that switches right after a segment that is closed short got no discontinuity | The black-box check, 4 times in 7 minutes | The `Link` names the previous rendition |
 
 The schedules' checker decided by numbers whether a segment was lost with both disks, which is outside the fault model. A rendition can close a number after later ones have begun,
 so with renditions it now decides by the closing position. Three of the first 1,000 seeds showed that.

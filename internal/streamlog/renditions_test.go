@@ -434,3 +434,24 @@ func TestEarlyPartsOfARenditionStayAsLongAsItsLastPart(t *testing.T) {
 		server.expectRenditionBody(t, "high", 1, fmt.Sprintf("high%shigh%s", makePartBody(0, 0), makePartBody(0, 1)))
 	})
 }
+
+func TestIndexThatTheLeadingRenditionSkipsStaysOpenToTheOthers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 2, 3).servers[0]
+		server.publishRenditions(t, 0, listTestRenditions()...)
+		server.publishRenditions(t, 1, "low")
+		server.publishRenditions(t, 4, "low")
+		for index := 1; index <= 4; index++ {
+			server.publishRenditions(t, index, "high", "audio")
+			if high, low := server.readRendition(t, "high", uint64(index+1)), server.readRendition(t, "low", uint64(index+1)); high.Discontinuity || high.FollowsGap ||
+				low.IsGap != (index == 2 || index == 3) || low.Duration != testSegmentDuration {
+				t.Errorf("index %d = %+v and %+v, expected a gap only for the indexes that the second has skipped", index, high.Info, low.Info)
+			}
+		}
+		// No rendition lags now, so the skip is a loss of the whole broadcast.
+		server.expectPartSaved(t, newRenditionUpload("low", 7), http.StatusCreated, 6)
+		if next := server.readRendition(t, "low", 6); !next.Discontinuity {
+			t.Errorf("segment 6 = %+v, expected a discontinuity", next.Info)
+		}
+	})
+}

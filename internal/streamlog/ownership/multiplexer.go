@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
@@ -84,7 +85,11 @@ func (m *multiplexer) addUpload(request *queuedRequest) {
 			m.isDecided[index] = true
 			return
 		}
-		m.beginNumber(&request.Request)
+		if m.maySkipOthersUploads(index, &request.Request) {
+			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.record.Index + 1, Duration: m.estimateDuration(), ContentType: request.ContentType})
+		} else {
+			m.beginNumber(&request.Request)
+		}
 	}
 	switch next := multiplex.FindNextPending(index); {
 	case request.Index < next.Index: // Another rendition has skipped the index in this entry.
@@ -103,6 +108,32 @@ func (m *multiplexer) addUpload(request *queuedRequest) {
 	}
 	bodies := q.addParts(&section, request, m.stream.node.maxSegmentBytes-m.bodySize)
 	m.addSection(section, bodies...)
+}
+
+// maySkipOthersUploads reports whether upload, of the rendition with index, skips indexes that other renditions may still upload.
+// Those indexes then get numbers. If all renditions are level, the skip is a loss of the whole broadcast.
+func (m *multiplexer) maySkipOthersUploads(index int, upload *Request) bool {
+	multiplex, firstSkipped := m.record.Multiplex, m.record.Index+1
+	if upload.BroadcastID != m.record.BroadcastID || m.stream.getNextNumber() != m.record.Number+1 ||
+		upload.Index <= firstSkipped+upload.UnusedIndexCount || upload.Index-firstSkipped > maxSkippedCount {
+		return false
+	}
+	for other := range multiplex.Tails {
+		if multiplex.FindNextPending(other) != nil {
+			return true
+		}
+	}
+	return multiplex.Tails[index].IsGap
+}
+
+// estimateDuration returns the duration of a segment that no rendition has completed.
+func (m *multiplexer) estimateDuration() (duration time.Duration) {
+	for _, tail := range m.record.Multiplex.Tails {
+		if duration = max(duration, tail.Duration); tail.Open != nil {
+			duration = max(duration, tail.Open.PreviousDuration)
+		}
+	}
+	return duration
 }
 
 // beginNumber makes the next number pending, with the facts that upload determines.
@@ -155,6 +186,9 @@ func (m *multiplexer) closeRendition(index int) {
 	section := m.openSection(index, pending.ContentType, false)
 	if section.PartCount == 0 {
 		section.IsGap, section.FollowsGap, section.Duration = true, false, pending.Duration
+		if pending.Duration == 0 { // No rendition has content.
+			section.Duration = m.estimateDuration()
+		}
 		if previous.BroadcastID == section.BroadcastID {
 			section.ContentType = previous.ContentType
 		}

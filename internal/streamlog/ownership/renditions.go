@@ -22,6 +22,8 @@ const (
 	laggingRenditionTimeout = maxBurst + 5*time.Second
 	// maxPendingCount bounds the size of an entry's header. A further number begins after the oldest is closed.
 	maxPendingCount = 32
+	// maxSkippedCount bounds the numbers that one upload begins for other renditions. Each costs an entry.
+	maxSkippedCount = uint64(laggingRenditionTimeout / DefaultDuration)
 	// saveJitter is the delay of a save, after the duration of its media, that counts as a stall of the whole broadcast.
 	saveJitter = 1500 * time.Millisecond
 )
