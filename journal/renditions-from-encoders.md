@@ -25,7 +25,11 @@ OBS's metadata has only the first track's bitrate, so the first 2 s are measured
 An audio-only rendition comes from a second audio track. Adding one to every ladder would store a rendition that nobody has asked for. Pairing audio track N with video track N would
 give OBS's VOD track to the second rendition.
 
-Debian has OBS 29, which lacks multitrack video, and conda-forge has no OBS. The JSON and the layout of the tags were read from OBS's source of December 2026. ffmpeg 9 was run.
+Debian has OBS 29, which lacks multitrack video, and conda-forge has no OBS. 31.1.2 was therefore built from source, and sent the manual's JSON at 5 frames/s:
+6.33, 2.77, 1.04 and 0.15 Mbit/s, without a gap. `TestOBSSendsTheDocumentedRenditions` repeats that if `BITLARK_TEST_MODERN_OBS` names such a build, which CI lacks.
+The last figure is AAC of 64 kbit/s: each frame takes two transport packets.
+
+A real run found what the generated ones had missed. A track that resumed after 12 s first got its waiting audio, which became two segments without video.
 
 ## ffmpeg's variants
 
@@ -36,3 +40,8 @@ Treating every run as a list of one rendition would have been less code, but wou
 so the owner refuses a server that still assumes one variant, and no timeout attributes a file. The wait of 1 s only avoids the discontinuity of that change.
 
 An audio-only variant is often a few frames longer, and can then have one more file. The video renditions end with a gap. Dropping that file would hide a loss.
+
+## Left open
+
+The first segment of an opened broadcast still needs etcd, for the reason in [open-losses](open-losses.md#the-first-segment-of-an-opened-broadcast). No rule was found for ffmpeg's first files far from etcd either:
+a start needs one write, ffmpeg repeats nothing, and [a longer timeout](bug-ffmpeg-distant-etcd.md#open-from-about-400-ms) saved no file in real runs. Neither was attempted again.
