@@ -15,6 +15,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [background-cost](background-cost.md): What a server costs without viewers
 - [backlog-after-faults](backlog-after-faults.md): A backlog after a fault
 - [baseline](baseline.md): Baseline
+- [browsing-and-usage](browsing-and-usage.md): A ranking refreshed while in use, and usage kept by each server
 - [burst-pacing](burst-pacing.md): Leaving room for copies during a live burst
 - [busy-streams](busy-streams.md): When a stream is busy
 - [checker-review](checker-review.md): Independent review of the checkers and the changed fault tests
@@ -37,6 +38,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number
 - [etcd-retention](etcd-retention.md): Each etcd prefix has a retention rule
 - [etcd-rollback](etcd-rollback.md): etcd returns old or empty, and nobody acts
+- [event-feed](event-feed.md): The event feed is an outbox in etcd, sequenced into compressed pages
 - [external-etcd-starts](external-etcd-starts.md): Nodes detect the start of an external etcd
 - [failover-of-shaka-and-videojs](failover-of-shaka-and-videojs.md): Failover of Shaka Player and video.js
 - [failure-domains](failure-domains.md): Quorums count failure domains

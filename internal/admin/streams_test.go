@@ -266,7 +266,7 @@ func TestHealthCallsAStreamOfflineOnlyIfEtcdConfirmsIt(t *testing.T) {
 	}
 }
 
-// BenchmarkFullScale includes the work of all 1,214 nodes, without a network and without caches.
+// BenchmarkFullScale includes the work of all 1,214 nodes, without a network. Only the regions reuse their reports.
 func BenchmarkFullScale(b *testing.B) {
 	f := newFakeFleet(b, 1200, 60_000)
 	b.Run("all-pages", func(b *testing.B) {
