@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"unique"
 )
 
@@ -19,6 +21,15 @@ var (
 	renditionNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,32}$`)
 	codecsPattern        = regexp.MustCompile(`^[A-Za-z0-9.,+-]{0,96}$`)
 )
+
+// parsedLists caches ParseRenditions by the result of Renditions.String. Every entry of the log has that text, and parsing
+// it took a quarter of the time under a server's lock during a repair. It is cleared after each maxParsedListCount additions.
+var (
+	parsedLists     sync.Map
+	parsedListCount atomic.Uint64
+)
+
+const maxParsedListCount = 4096
 
 // Rendition describes one encoding of a broadcast.
 type Rendition struct {
@@ -57,11 +68,21 @@ func ParseRenditions(text string) (Renditions, error) {
 	if text == "" {
 		return Renditions{}, nil
 	}
+	if cached, found := parsedLists.Load(text); found {
+		return cached.(Renditions), nil
+	}
 	var elements []Rendition
 	if err := json.Unmarshal([]byte(text), &elements); err != nil {
 		return Renditions{}, fmt.Errorf("the renditions are not a JSON array of objects with name and bitrate_bps: %w", err)
 	}
-	return internRenditions(elements)
+	parsed, err := internRenditions(elements)
+	if err == nil && parsed.String() == text {
+		if parsedListCount.Add(1)%maxParsedListCount == 0 {
+			parsedLists.Clear()
+		}
+		parsedLists.Store(parsed.String(), parsed)
+	}
+	return parsed, err
 }
 
 func internRenditions(elements []Rendition) (Renditions, error) {
