@@ -13,9 +13,10 @@ import (
 
 // position is what a viewer's requests say.
 type position struct {
-	stream     string
-	lastNumber uint64
-	slotURL    *url.URL // The newest URL with a token, or nil.
+	stream        string
+	lastNumber    uint64
+	lastRendition string   // Of lastNumber.
+	slotURL       *url.URL // The newest URL with a token, or nil.
 }
 
 // session is a viewer's position, and the state of its channel switches.
@@ -108,6 +109,7 @@ func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 	}
 	s.previousContinuity, s.previousNumber = s.continuity, s.lastNumber
 	delivery.Stream, s.lastNumber, delivery.Renditions = s.stream, delivery.Number, s.rendition.list
+	s.lastRendition = delivery.Rendition
 	s.deliveredStream, s.deliveredNumber, s.hasReturned = s.stream, delivery.Number, false
 }
 
@@ -156,9 +158,13 @@ func (s *session) buildLiveURL(step retry.Step[origin], options *ViewerOptions) 
 		query.Del(api.QueryNewest)
 		query.Del(api.QueryOffset)
 		query.Del(api.QueryRendition)
+		query.Del(api.QueryAfterRendition)
 	}
 	if s.lastNumber != 0 {
 		query.Set(api.QueryAfter, strconv.FormatUint(s.lastNumber, 10))
+		if s.lastRendition != "" {
+			query.Set(api.QueryAfterRendition, s.lastRendition)
+		}
 		if s.hasReturned {
 			query.Set(api.QueryNewest, "1")
 		}

@@ -5,6 +5,9 @@ import "strings"
 // HeaderMissing is on a 204 of RouteLive while the viewer's rendition lacks the stream's newest segment. It has that number.
 const HeaderMissing = "Bitlark-Missing"
 
+// QueryAfterRendition names the rendition in which a viewer of RouteLive has the segment of QueryAfter.
+const QueryAfterRendition = "after_rendition"
+
 // sessionFileSeparator is in no name of a rendition.
 const sessionFileSeparator = "~"
 

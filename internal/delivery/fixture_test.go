@@ -45,10 +45,12 @@ type fixture struct {
 	t       *testing.T
 	servers map[cluster.NodeID]*testServer
 
-	mu          sync.Mutex // Guards the fields below.
-	streams     map[string]*testBroadcast
-	routeTarget cluster.NodeID
-	routes      []placement.RouteRequest
+	mu      sync.Mutex // Guards the fields below.
+	streams map[string]*testBroadcast
+	// ladderSegments is the window of a ladderBroadcast.
+	ladderSegments []*segment.Segment
+	routeTarget    cluster.NodeID
+	routes         []placement.RouteRequest
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
 	// isWindowSilent makes ReadSegment block, and isRouterSilent RouteViewer.
@@ -138,8 +140,10 @@ func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.streams[stream] == nil { // A ladderBroadcast has only its gaps fetched.
-		return &segment.Segment{Info: segment.Info{Number: number, IsGap: true}}, nil
+	for _, saved := range f.ladderSegments {
+		if name, selector := cluster.SplitReplicaKey(stream); name == "ladder" && saved.Number == number && saved.IsSelectedBy(selector) {
+			return saved, nil
+		}
 	}
 	return f.streams[stream].segments[number-1], nil
 }

@@ -172,7 +172,7 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 }
 
 func (p *poll) writeNoContent(writer http.ResponseWriter) {
-	p.commitResponse(writer.Header(), 0)
+	p.commitResponse(writer.Header(), nil)
 	writer.Header()[api.HeaderServer] = p.service.serverValue
 	writer.WriteHeader(http.StatusNoContent)
 }
@@ -202,16 +202,17 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 		transfer.Class, transfer.FlushAt = egress.ClassCatchUp, p.receivedAt
 		transfer.Deadline = timing.GetLater(p.choice.LatestStart, time.Now().Add(egress.MaxTimeoutDelay))
 	}
-	if hasGap || p.body.Discontinuity || p.body.FollowsGap || p.followsSwitch() {
+	if hasGap || p.isDiscontinuous(&p.body.Info) || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
+	p.recordShortSegment(p.body)
 	if offset := p.getOmittedBytes(p.body); offset > 0 {
 		header[api.HeaderOffset] = []string{strconv.Itoa(offset)}
 		p.body = &segment.Segment{Info: p.body.Info, SavedAt: p.body.SavedAt, Body: p.body.Body[offset:]}
 	}
 	chunkDeadline := transfer.Deadline
 	transfer.PrepareHeaders = func(startAt time.Time) time.Time {
-		p.commitResponse(header, p.body.Number)
+		p.commitResponse(header, &p.body.Info)
 		p.startDeadline(ctx, header, startAt)
 		return chunkDeadline
 	}
@@ -223,21 +224,22 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 }
 
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
-// leaves no slot here, and takes none from another server. sentNumber is 0 for a 204.
-func (p *poll) commitResponse(header http.Header, sentNumber uint64) {
+// leaves no slot here, and takes none from another server. sent is nil for a 204.
+func (p *poll) commitResponse(header http.Header, sent *segment.Info) {
 	next := p.SessionRequest
 	next.Rendition = p.getSelector()
-	if next.Token, next.Hops = p.SignToken(), 0; sentNumber != 0 {
-		next.after = sentNumber
+	if next.Token, next.Hops = p.SignToken(), 0; sent != nil {
+		next.after, next.afterRendition = sent.Number, sent.GetRenditionName()
+		p.recordFirstNumber(sent)
 	}
-	if sentNumber != 0 || !next.parts.isEnabled {
+	if sent != nil || !next.parts.isEnabled {
 		next.parts.offset = 0
 	}
 	link := next.appendURL(append(make([]byte, 0, 256), '<'), p.service.options.Self.PublicURL)
 	p.linkValue[0] = string(append(link, `>; rel="next"`...))
 	header["Link"] = p.linkValue[:]
 	p.setStandbyHeader(header)
-	p.setRenditionHeaders(header, sentNumber != 0)
+	p.setRenditionHeaders(header, sent != nil)
 }
 
 // startDeadline tells the client and the connection when the body, which starts by startAt, must end.

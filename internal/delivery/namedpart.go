@@ -41,7 +41,7 @@ func (s *slot) claimPart(now time.Time, number uint64, index int) bool {
 func (s *Session) FetchPart(ctx context.Context, number uint64, index int) (*segment.Part, error) {
 	for {
 		snapshot := s.audience.replica.GetSnapshot()
-		if snapshot.Open.GetNumber() == number && index < len(snapshot.Open.Parts) {
+		if snapshot.Open.GetNumber() == number && index < len(snapshot.Open.Parts) && snapshot.Open.Info.IsSelectedBy(s.getSelector()) {
 			return snapshot.Open.Parts[index], nil
 		}
 		if newest := snapshot.GetNewest(); newest != nil && number <= newest.Number {

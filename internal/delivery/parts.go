@@ -123,6 +123,10 @@ func findSegment(snapshot *replica.Snapshot, number uint64) *segment.Segment {
 func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait) {
 	for body, source := &p.streamed, p.audience.replica; ; {
 		currentAt, snapshot := source.GetCurrentAt(), source.GetSnapshot()
+		snapshot, err := p.selectRendition(ctx, snapshot)
+		if err != nil {
+			return p.endEarly(writer)
+		}
 		whole, open := findSegment(snapshot, body.number), snapshot.Open
 		endAt := p.computeStreamingEnd(currentAt)
 		var info segment.Info
@@ -221,6 +225,7 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 				httpserver.MarkBodyStart(ctx)
 			}
 			if whole != nil {
+				p.recordShortSegment(whole)
 				// A reset for this server's own delay would only add a handshake to its load.
 				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))
 				p.body = whole
@@ -243,10 +248,10 @@ func (p *poll) setStreamedHeaders(header http.Header, info segment.Info, isWhole
 		header["Trailer"] = []string{api.HeaderDigest}
 	}
 	header[api.HeaderServer], header[api.HeaderOffset] = p.service.serverValue, []string{strconv.Itoa(p.parts.offset)}
-	if info.Discontinuity || info.FollowsGap {
+	if p.isDiscontinuous(&info) {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
-	p.commitResponse(header, info.Number)
+	p.commitResponse(header, &info)
 	p.slot.applyUpdate(func(served *slot) { served.followsStreamed = true })
 }
 

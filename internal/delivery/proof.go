@@ -57,7 +57,9 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		changed := s.checkNewestSegment(proven, isFirstBody)
 		if time.Until(proven.expiresAt) > 0 && (len(proven.Segments) > 0 || proven.Ended) {
 			if changed == nil {
-				return proven, nil
+				var err error
+				proven.Snapshot, err = s.selectRendition(ctx, proven.Snapshot)
+				return proven, err
 			}
 			if err := s.waitForChange(ctx, changed, s.getReplicaDeadline()); err != nil {
 				return provenSnapshot{}, err

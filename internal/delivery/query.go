@@ -35,6 +35,8 @@ type SessionRequest struct {
 	BlockedAt time.Time
 	// after is the viewer's last segment, or 0.
 	after uint64
+	// afterRendition is api.QueryAfterRendition.
+	afterRendition string
 	// skipsBacklog is api.QueryNewest.
 	skipsBacklog bool
 	// maxStale is api.QueryMaxStale, limited to timeouts.MaxFirstProofAge. It is 0 for an exact join.
@@ -75,6 +77,10 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 	case api.QueryRendition:
 		if q.Rendition = value; value != "" && segment.ValidateRenditionName(value) != nil {
 			return api.NewInvalidRequest("%v", segment.ValidateRenditionName(value))
+		}
+	case api.QueryAfterRendition:
+		if segment.ValidateRenditionName(value) == nil {
+			q.afterRendition = value
 		}
 	case api.QueryAfter:
 		q.after, err = parseCount(name, value, 64)
@@ -139,6 +145,9 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	}
 	if q.Token != "" {
 		appendParameter(api.QueryToken, q.Token)
+	}
+	if q.afterRendition != "" && q.after > 0 {
+		appendParameter(api.QueryAfterRendition, q.afterRendition)
 	}
 	if q.Rendition != "" {
 		appendParameter(api.QueryRendition, q.Rendition)

@@ -184,3 +184,36 @@ func (p *poll) setRenditionHeaders(header http.Header, hasBody bool) {
 		header[api.HeaderMissing] = []string{strconv.FormatUint(p.missingNumber, 10)}
 	}
 }
+
+// selectRendition returns snapshot with the segments that the session's selector has in earlier broadcasts, or causeStale.
+func (s *Session) selectRendition(ctx context.Context, snapshot *replica.Snapshot) (*replica.Snapshot, error) {
+	selector := s.getSelector()
+	if selector == "" {
+		return snapshot, nil
+	}
+	selected, err := s.audience.replica.SelectRendition(ctx, selector, snapshot, s.getHoldDeadline())
+	if err != nil {
+		return nil, causeStale
+	}
+	return selected, nil
+}
+
+// isDiscontinuous reports whether next does not continue the viewer's last segment, apart from a skip. The owner marks
+// the loss at the end of a short segment only in that rendition. A slot that has not sent the last segment assumes a loss.
+func (p *poll) isDiscontinuous(next *segment.Info) bool {
+	hasSwitched := p.after > 0 && p.afterRendition != "" && p.afterRendition != next.GetRenditionName()
+	return next.Discontinuity || next.FollowsGap || hasSwitched && (p.shortNumber >= p.after || p.firstNumber == 0 || p.firstNumber > p.after)
+}
+
+func (p *poll) recordFirstNumber(sent *segment.Info) {
+	if p.firstNumber == 0 && !sent.Renditions.IsZero() {
+		p.slot.applyUpdate(func(served *slot) { served.firstNumber = sent.Number })
+	}
+}
+
+// recordShortSegment notes sent if the owner has closed it before its last part.
+func (p *poll) recordShortSegment(sent *segment.Segment) {
+	if count := len(sent.Parts); count > 0 && !sent.Parts[count-1].IsLast {
+		p.slot.applyUpdate(func(served *slot) { served.shortNumber = max(served.shortNumber, sent.Number) })
+	}
+}

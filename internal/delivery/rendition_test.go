@@ -33,6 +33,7 @@ type ladderBroadcast struct {
 	stateMu sync.Mutex // Guards the fields below.
 	// nextLocation replaces location at the next save.
 	location, nextLocation cluster.StreamLocation
+	shortNumber            uint64 // The owner closes it before its last part.
 	number                 uint64
 }
 
@@ -84,12 +85,20 @@ func (b *ladderBroadcast) publishRenditions(getBody func(segment.Rendition) []by
 	}
 	for index, rendition := range b.location.Renditions.ListRenditions() {
 		reference := segment.RenditionRef{Renditions: b.location.Renditions, RenditionIndex: index}
+		var saved *segment.Segment
+		if getBody != nil {
+			body := getBody(rendition)
+			saved = &segment.Segment{SavedAt: time.Now(), Body: body, Info: segment.Info{
+				Number: b.number, PreviousNumber: b.number - 1, Duration: segmentDuration, Size: len(body), Digest: sha256.Sum256(body), IsGap: body == nil, RenditionRef: reference,
+			}}
+			saved.Parts = []segment.PartInfo{{Size: len(body), IsLast: b.number != b.shortNumber}}
+			b.mu.Lock()
+			b.ladderSegments = append(b.ladderSegments, saved)
+			b.mu.Unlock()
+		}
 		for _, server := range b.servers {
-			if getBody != nil {
-				body := getBody(rendition)
-				server.options.Hub.PublishSegment(b.location, &segment.Segment{SavedAt: time.Now(), Body: body, Info: segment.Info{
-					Number: b.number, PreviousNumber: b.number - 1, Duration: segmentDuration, Size: len(body), Digest: sha256.Sum256(body), IsGap: body == nil, RenditionRef: reference,
-				}})
+			if saved != nil {
+				server.options.Hub.PublishSegment(b.location, saved)
 			}
 			server.options.Hub.PublishProof(b.location, segment.Proof{NewestNumber: b.number, ValidAt: time.Now(), RenditionRef: reference})
 		}
@@ -251,4 +260,38 @@ func TestMoveKeepsTheRendition(t *testing.T) {
 		time.Sleep(time.Second)
 		f.expectViewerCounts(0, 1, 0)
 	})
+}
+
+func TestEarlierBroadcastKeepsItsRenditionOnTheDefaultReplica(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		b := f.startLadder()
+		link := b.expectRendition(ladderJoinURL+"?rendition=low", "low", "").next
+		b.saveNumber("high")
+		b.declareRenditions("source", "audio")
+		b.saveNumber()
+		earlier := f.expectSegment(link, 2, "")
+		if actual := strings.TrimSpace(earlier.Body.String()); actual != "low" {
+			t.Errorf("segment 2 has the body %q, expected low", actual)
+		}
+		b.expectRendition(earlier.next, "source", "")
+	})
+}
+
+func TestSwitchAfterAShortSegmentIsADiscontinuity(t *testing.T) {
+	for _, testCase := range []struct {
+		shortNumber      uint64
+		server, expected string
+	}{{2, "a", "1"}, {2, "b", "1"}, {1, "a", ""}} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			b := f.startLadder()
+			b.stateMu.Lock()
+			b.shortNumber = testCase.shortNumber
+			b.stateMu.Unlock()
+			link := replaceServer(setRendition(b.receiveNext(ladderJoinURL, "high"), "low"), testCase.server)
+			b.saveNumber()
+			if actual := b.expectRendition(link, "low", "").Header().Get(api.HeaderDiscontinuity); actual != testCase.expected {
+				t.Errorf("%+v: %s = %q", testCase, api.HeaderDiscontinuity, actual)
+			}
+		})
+	}
 }

@@ -78,6 +78,8 @@ type viewerProgress struct {
 	streamedUntil bytePosition
 	// followsStreamed is true from the headers of a streamed response until the next request has read it.
 	followsStreamed bool
+	// firstNumber is the first segment of a broadcast with renditions that the slot has sent, and shortNumber the highest that was closed short.
+	firstNumber, shortNumber uint64
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool
 	// lostKeys identify the repetition of the latest request, while its body is incomplete at its deadline.
@@ -117,6 +119,7 @@ func (s *slot) restartHistory() {
 		newestNumber = newest.Number
 	}
 	s.history.SwitchStream(time.Now(), newestNumber)
+	s.firstNumber, s.shortNumber = 0, 0
 }
 
 // applyUpdate calls update with s.mu held.

@@ -49,15 +49,6 @@ func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*R
 	return h.AcquireReplica(ctx, key)
 }
 
-// FetchRendition is FetchSegment for a reader with selector. In an earlier broadcast that may select another rendition than r has.
-func (r *Replica) FetchRendition(ctx context.Context, selector string, number uint64) (*segment.Segment, error) {
-	fetched, err := r.FetchSegment(ctx, number)
-	if err != nil || fetched.IsSelectedBy(selector) {
-		return fetched, err
-	}
-	return r.hub.options.Window.ReadSegment(ctx, cluster.FormatReplicaKey(r.stream, selector), number)
-}
-
 // updateStreamReplicas calls update for the replica of each rendition of stream, with its lock held.
 func (h *Hub) updateStreamReplicas(stream string, update func(r *Replica)) {
 	h.updateReplica(stream, update)

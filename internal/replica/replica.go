@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement"
@@ -70,6 +72,8 @@ type Replica struct {
 	key, stream, selector string
 	started               chan struct{} // Closed when the location is first known.
 
+	substituteReads singleflight.Group
+
 	// Written with mu held, and read without it.
 	snapshot  atomic.Pointer[Snapshot]
 	currentAt atomic.Pointer[time.Time]
@@ -105,6 +109,7 @@ type Replica struct {
 	statusSentAt time.Time
 	copyBps      int64 // This replica's share of Hub.copyBps.
 	fetches      map[uint64]*fetch
+	substitutes  map[substituteKey]*segment.Segment
 }
 
 func newReplica(hub *Hub, key string) *Replica {
@@ -219,6 +224,7 @@ func (r *Replica) handleTick(now time.Time) {
 		r.publishSnapshot(false)
 	}
 	r.expireQueries(now)
+	r.expireSubstitutes()
 	r.sendHeartbeat(now)
 	r.checkUpstream(now)
 }

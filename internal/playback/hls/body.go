@@ -75,7 +75,7 @@ func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseW
 	var body []byte
 	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.DiscontinuityCount == discontinuityCount {
 		body = open.Parts[0].Body
-	} else if number, err := s.catalog.findDiscontinuitySequence(path.key, snapshot, discontinuityCount); err != nil {
+	} else if number, err := s.catalog.findDiscontinuitySequence(s.catalog.selectIndexKey(path.key, path.rendition, snapshot), snapshot, discontinuityCount); err != nil {
 		return err
 	} else if number != 0 {
 		fetched, err := fetchSegment(ctx, session, number)

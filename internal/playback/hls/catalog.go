@@ -63,6 +63,9 @@ type streamIndex struct {
 	// has covered those up to completeThrough.
 	expiredBelow, completeThrough uint64
 
+	// renditionLists has those of the broadcasts whose segments the index has described.
+	renditionLists []segment.Renditions
+
 	sessions  map[uint64]progress // By viewer ID.
 	playlists map[playlistKey][]byte
 	// sharedSegments is the latest result of collectSegments for a playlist.
@@ -101,6 +104,7 @@ func (c *catalog) findIndex(path sessionPath) *streamIndex {
 func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 	for _, retained := range snapshot.Segments {
 		i.segments[retained.Number] = retained.Info
+		i.addRenditions(retained.Renditions)
 	}
 	newest := snapshot.GetNewest()
 	if i.newest == nil || newest.Number > i.newest.Number {
@@ -223,6 +227,7 @@ func (c *catalog) refreshIndex(ctx context.Context, stream string) {
 func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	for _, listed := range listing.Segments {
 		i.segments[listed.Number] = listed
+		i.addRenditions(listed.Renditions)
 	}
 	if !listing.IsComplete {
 		return

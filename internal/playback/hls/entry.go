@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -49,11 +50,11 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 	viewer.NeedsLiveBroadcast = !isRewind
 	holdUntil := time.Now().Add(entryHoldTime)
 	return s.runSession(request, viewer, entryHoldTime, func(session Session) error {
-		path.key = session.GetReplicaKey()
-		snapshot, infos, err := s.waitForStart(request.Context(), session, stream, request.Pattern, holdUntil)
+		snapshot, infos, err := s.waitForStart(request.Context(), session, viewer, request.Pattern, holdUntil)
 		if err != nil {
 			return err
 		}
+		path.key = s.catalog.selectIndexKey(session.GetReplicaKey(), viewer.Rendition, snapshot)
 		if request.Pattern == api.RouteHLSLowLatency {
 			path.partTarget = listParts(snapshot, infos, time.Hour, 0).target
 		}
@@ -76,7 +77,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 
 // waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
 // initialSegmentCount of them, as long as its segments arrive on time and until holdUntil. A player of parts needs only one.
-func (s *Service) waitForStart(ctx context.Context, session Session, stream, route string, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
+func (s *Service) waitForStart(ctx context.Context, session Session, viewer delivery.SessionRequest, route string, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
 	if route != api.RouteHLSLowLatency {
 		session.PrefetchPredecessors()
 	}
@@ -92,7 +93,8 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream, rou
 		var infos []segment.Info
 		waitUntil := restartDeadline
 		if len(snapshot.Segments) > 0 && (route == api.RouteHLSRewind || !snapshot.Ended) {
-			infos = s.catalog.listInitialSegments(ctx, session.GetReplicaKey(), fetchInitialSegments(ctx, session.FetchSegment, snapshot))
+			extended := fetchInitialSegments(ctx, session.FetchSegment, snapshot)
+			infos = s.catalog.listInitialSegments(ctx, s.catalog.selectIndexKey(session.GetReplicaKey(), viewer.Rendition, extended), extended)
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
 			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
@@ -101,7 +103,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, stream, rou
 		}
 		delay := min(time.Until(waitUntil), time.Until(holdUntil))
 		if delay <= 0 && infos == nil {
-			return nil, nil, api.NewOfflineProblem(stream)
+			return nil, nil, api.NewOfflineProblem(viewer.Stream)
 		} else if delay <= 0 {
 			return snapshot, infos, nil
 		}

@@ -139,7 +139,7 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 			session.Close()
 		}
 		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || errors.Is(err, errSegmentAwaited) || errors.Is(err, errReloadTimeout) ||
-			errors.Is(err, delivery.ErrRiseDenied) || time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
+			time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
 			return err
 		}
 	}

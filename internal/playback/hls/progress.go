@@ -45,6 +45,7 @@ type mediaPlaylist struct {
 func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot, admittedAt time.Time, isProven bool) (mediaPlaylist, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	path.key = c.findIndexKey(path.key, path.rendition, snapshot)
 	index, isLive := c.useIndex(path.key), path.firstNumber != 0
 	newest, sessions := index.addSnapshot(snapshot), index.sessions
 	if path.key != path.stream {

@@ -92,3 +92,21 @@ func TestDeniedRiseIsNotHeld(t *testing.T) {
 		}
 	})
 }
+
+// The fixture's only replica is the default one, and its window is the same for each selector.
+func TestSelectorOfAnEarlierBroadcastHasItsOwnIndex(t *testing.T) {
+	f := newRenditionFixture(t)
+	f.saveSegments(2, func(saved *segment.Segment) { saved.Renditions = f.declared })
+	f.saveSegments(2, func(saved *segment.Segment) { saved.Renditions = segment.Renditions{} })
+	for _, file := range []string{"media.m3u8", "high~media.m3u8", "absent~media.m3u8"} {
+		f.sendGet(f.buildPath(1, file))
+	}
+	if f.listCount != 1 || len(f.service.catalog.indexes) != 1 {
+		t.Fatalf("selectors of the default rendition caused %d listings and %d indexes, expected one of each", f.listCount, len(f.service.catalog.indexes))
+	}
+	f.changeState(func() { f.saved[1].RenditionIndex, f.saved[1].IsGap = 1, true })
+	requireLines(t, f.sendGet(f.buildPath(1, "low~media.m3u8")).Body.String(), `#EXT-X-GAP\n#EXTINF:2.000,\nlow~2.ts`)
+	if playlist := f.sendGet(f.buildPath(1, "high~media.m3u8")).Body.String(); strings.Contains(playlist, "#EXT-X-GAP") {
+		t.Errorf("the default rendition has the gap of another:\n%s", playlist)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
@@ -144,7 +145,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		case resourceSegment:
 			return serveSegment(ctx, writer, session, file.number)
 		case resourcePart:
-			return s.servePart(ctx, writer, session, path.key, file.number, file.partIndex)
+			return s.servePart(ctx, writer, session, cluster.FormatReplicaKey(path.stream, path.rendition), file.number, file.partIndex)
 		default:
 			return s.serveInitialization(ctx, writer, session, path, file.number)
 		}
@@ -159,7 +160,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 			return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
 				"the playlist of stream %s cannot continue within %v: %v", path.stream, listingHoldTime, err).WithRetryAfter(time.Second)
 		case errors.Is(err, errListingNeeded):
-			s.catalog.refreshIndex(ctx, path.key)
+			s.catalog.refreshIndex(ctx, s.catalog.selectIndexKey(path.key, path.rendition, nil))
 		default:
 			timing.SleepFor(ctx, proofPollInterval)
 		}
