@@ -47,7 +47,8 @@ func (s WindowSegment) GetDuration() time.Duration {
 type WindowListing struct {
 	// Segments ascend by Number, across broadcasts.
 	Segments []WindowSegment `json:"segments"`
-	// IsComplete is false during a repair, when Segments may lack any saved segment.
+	// IsComplete is false during a repair or after the loss of both holders. Segments may then lack any saved segment, and
+	// PreviousNumber may be too low.
 	IsComplete bool `json:"complete"`
 }
 
@@ -61,7 +62,7 @@ func (l WindowListing) SelectRange(start, end time.Time) ([]WindowSegment, error
 	mayLackSegment := len(l.Segments) == 0 || l.Segments[0].ProgramTime.After(start) || !startsAtEnd(l.Segments[len(l.Segments)-1])
 	for index := 1; index < len(l.Segments); index++ {
 		previous, next := l.Segments[index-1], l.Segments[index]
-		mayLackSegment = mayLackSegment || (next.PreviousNumber != previous.Number && next.ProgramTime.After(start) && !startsAtEnd(previous))
+		mayLackSegment = mayLackSegment || (next.Number != previous.Number+1 && next.ProgramTime.After(start) && !startsAtEnd(previous))
 	}
 	selected := slices.DeleteFunc(slices.Clone(l.Segments), func(s WindowSegment) bool { return s.IsGap || endsByStart(s) || startsAtEnd(s) })
 	switch {

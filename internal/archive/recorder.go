@@ -155,8 +155,8 @@ func (r *Recorder) copySegments(ctx context.Context, segments []client.WindowSeg
 			continue
 		}
 		mayWait := time.Since(listed.ProgramTime) < maxAwaitedAge
-		if !isComplete && mayWait && listed.PreviousNumber > previousNumber {
-			fetchErr = fmt.Errorf("segment %d is being repaired", listed.PreviousNumber)
+		if !isComplete && mayWait && listed.Number > previousNumber+1 {
+			fetchErr = fmt.Errorf("a repair may add a segment before segment %d", listed.Number)
 			break
 		}
 		if previousNumber = listed.Number; r.omitOtherRendition(listed) || listed.IsGap {

@@ -167,6 +167,18 @@ func TestRecorderWaitsForARepairUntilTheSuccessorsWouldExpire(t *testing.T) {
 	}
 }
 
+func TestRecorderWaitsForTheLastSegmentBeforeAJump(t *testing.T) {
+	runWithFixture(t, "segment 100 names 4 as its predecessor", func(f *fixture) {
+		f.scheduleBroadcast(0, 0, 1, 5, media.ContentTypeMPEGTS)
+		f.scheduleBroadcast(30*time.Second, 4, 100, 105, media.ContentTypeMPEGTS)
+		f.missingNumber = 5
+		f.runRecorder(time.Minute)
+		f.missingNumber, f.schedule[5].PreviousNumber = 0, 5
+		f.runRecorder(time.Minute)
+		f.checkArchive("1-5 100-105")
+	})
+}
+
 func TestRecorderThatStartsDuringARepairKeepsTheOldestSegment(t *testing.T) {
 	runWithFixture(t, "segment 1 is missing", func(f *fixture) {
 		f.scheduleBroadcast(-time.Minute, 0, 1, 20, media.ContentTypeMPEGTS)

@@ -25,11 +25,15 @@ func (s *Service) ListRenditionWindow(ctx context.Context, stream, selector stri
 	if err != nil {
 		return segment.Listing{}, err
 	}
+	return decodeListing(response), nil
+}
+
+func decodeListing(response *logpb.DescribeResponse) segment.Listing {
 	listing := segment.Listing{Segments: make([]segment.Info, len(response.Segments)), IsComplete: response.MissingCount == 0}
 	for index, described := range response.Segments {
 		listing.Segments[index] = logpb.DecodeSegment(described).Info
 	}
-	return listing, nil
+	return listing
 }
 
 // ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery

@@ -95,6 +95,10 @@ func TestClipListsTheSegmentsOfItsRange(t *testing.T) {
 		"a rendition":                {func(l *segment.Listing) { l.Segments[2].Renditions = renditions }, formatRange(4, 8) + "&rendition=low", "2.ts 3.ts?rendition=low"},
 		"a repair in the range":      {removeFifth, formatRange(9, 11), "status 503"},
 		"a repair outside the range": {removeFifth, formatRange(4, 8), "2.ts 3.ts"},
+		"an unknown predecessor": {func(l *segment.Listing) {
+			removeFifth(l)
+			l.Segments[4].PreviousNumber = 4
+		}, formatRange(9, 11), "status 503"},
 		"a change to MP4": {func(l *segment.Listing) {
 			for index := 2; index < 9; index++ {
 				l.Segments[index].ContentType, l.Segments[index].Discontinuity = media.ContentTypeMP4, index%2 == 0

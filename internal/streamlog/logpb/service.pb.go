@@ -752,9 +752,11 @@ type DescribeResponse struct {
 	// True if the server is a holder of route.epoch, which may be sealed.
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	// Message.disk_fault of the stream's holders and candidates, by server ID.
-	DiskFaults    map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskFaults map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// True if former holders may return with segments from before a jump, which missing_count omits.
+	HasUnresolvedRange bool `protobuf:"varint,61,opt,name=has_unresolved_range,json=hasUnresolvedRange,proto3" json:"has_unresolved_range,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -834,6 +836,13 @@ func (x *DescribeResponse) GetDiskFaults() map[string]string {
 		return x.DiskFaults
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetHasUnresolvedRange() bool {
+	if x != nil {
+		return x.HasUnresolvedRange
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -1248,7 +1257,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"saveRecord\x12%\n" +
 	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12\x1c\n" +
 	"\trendition\x18\x06 \x01(\tR\trendition\x12!\n" +
-	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\x93\x03\n" +
+	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\xc5\x03\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -1257,7 +1266,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\rstored_ranges\x18\x05 \x03(\x04R\fstoredRanges\x12\x1b\n" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x12Q\n" +
 	"\vdisk_faults\x18< \x03(\v20.bitlark.ingest.DescribeResponse.DiskFaultsEntryR\n" +
-	"diskFaults\x1a=\n" +
+	"diskFaults\x120\n" +
+	"\x14has_unresolved_range\x18= \x01(\bR\x12hasUnresolvedRange\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\xb1\x01\n" +

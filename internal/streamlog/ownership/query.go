@@ -132,6 +132,7 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool, sel
 	response := &logpb.DescribeResponse{Route: logpb.EncodeRoute(s.record), Current: s.detector.isCurrent(), IsHolder: s.role != roleNone}
 	if s.role != roleNone {
 		response.MissingCount = int64(len(s.repair.listMissing()))
+		_, response.HasUnresolvedRange = s.recoverer.findUnresolvedRange(func(metadata.EpochRange) bool { return true })
 	}
 	if !listSegments {
 		return response

@@ -1,0 +1,43 @@
+package streamlog
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestPlayableWindowIsIncompleteUntilTheHoldersFromBeforeAJumpReturn(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling := c.metadata.getRecord(testStream).Ceiling
+		owner, backup, server := c.stopHoldersUntilJump()
+		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		if listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, ""); err != nil || listing.IsComplete {
+			t.Errorf("listing without both holders = %+v, %v; expected an incomplete one", listing, err)
+		}
+		c.startServer(owner.index, owner.disk.SimulateRestart())
+		c.startServer(backup.index, backup.disk.SimulateRestart())
+		time.Sleep(10 * time.Second)
+		listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, "")
+		if err != nil || !listing.IsComplete || len(listing.Segments) != 6 || listing.Segments[5].PreviousNumber != 5 {
+			t.Errorf("listing after their return = %+v, %v; expected 6 segments, of which the last follows number 5", listing, err)
+		}
+	})
+}
+
+func TestPlayableWindowIsCompleteOnceTheSegmentsFromBeforeAJumpHaveExpired(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 2, 2)
+		c.servers[0].publishSegments(t, 0, 4)
+		ceiling := c.metadata.getRecord(testStream).Ceiling
+		_, _, server := c.stopHoldersUntilJump()
+		for index := range 11 {
+			server.expectSaved(t, "b", index, http.StatusCreated, ceiling+1+uint64(index))
+			time.Sleep(30 * time.Second)
+		}
+		if listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, ""); err != nil || !listing.IsComplete {
+			t.Errorf("listing 330 s after the jump = %+v, %v; expected a complete one", listing, err)
+		}
+	})
+}
