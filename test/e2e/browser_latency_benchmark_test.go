@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	browserDuration = flag.Duration("browser-duration", 0, "playback time of each figure of TestMeasureLatency and TestMeasureRenditions; 0 skips them")
-	browserPlayers  = flag.String("browser-players", "page,hls.js", "players of these benchmarks: page, hls.js and, for the latency, mediamtx from PATH")
+	browserDuration = flag.Duration("browser-duration", 0, "playback time of each figure of TestMeasureLatency; 0 skips it")
+	browserPlayers  = flag.String("browser-players", "page,hls.js", "players of TestMeasureLatency: page, hls.js, and mediamtx from PATH")
 )
 
 // formatConstantRate returns the options of x264 that fill the video of a clock encoder up to a bitrate.

@@ -15,7 +15,10 @@ import (
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 )
 
-var adaptationDuration = flag.Duration("adaptation-duration", 0, "time at 3 Mbit/s in TestMeasureAdaptation; 0 skips it")
+var (
+	adaptationDuration = flag.Duration("adaptation-duration", 0, "time at 3 Mbit/s in TestMeasureAdaptation; 0 skips it")
+	adaptationUsesTCP  = flag.Bool("adaptation-tcp", false, "shape the link of TestMeasureAdaptation in the kernel, with a round trip of 50 ms and a queue that drops; needs root")
+)
 
 const (
 	// shapedLinkReadBytes is the size of one read, and shapedLinkBufferBytes that of a connection's receive buffer.
@@ -100,6 +103,10 @@ func TestMeasureAdaptation(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{})
 			link, setMbps := startShapedLink(t, c)
+			if *adaptationUsesTCP {
+				shaped := startViewerLink(t, listNodeAddresses(c), 0)
+				link, setMbps = shaped.route, shaped.setRate
+			}
 			browser, pageURL := startBrowser(t, link), c.DirectoryURLs[1]+entry
 			if name != "page" {
 				pageURL = serveStockPlayer(t, pageURL)

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
@@ -59,7 +58,6 @@ func RegisterRoutes(mux *access.Mux, self cluster.Member, roster cluster.RosterS
 		_ = page.Execute(writer, map[string]any{ // An error means that the browser has left.
 			"Stream": stream, "FallbackURLs": strings.Join(listFallbackURLs(self, roster.GetRoster()), " "),
 			"EntryURL": entryURL, "JoinScript": template.JS(joinScript), "Style": template.CSS(watchStyle),
-			"UnixMilliseconds": time.Now().UnixMilli(),
 		})
 	}
 	mux.HandleFunc("GET /watch/{stream}", access.ClassPublic, servePage)

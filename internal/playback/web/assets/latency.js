@@ -4,11 +4,11 @@
 // piece of media arrives. One rule therefore covers parts, whole segments of any duration, and a bad link.
 
 /** What stays in the buffer when the latest of the recent arrivals repeats. */
-const PART_MARGIN_SECONDS = 0.25;
+const PART_MARGIN_SECONDS = 0.2;
 /** An encoder that uploads whole segments is late by up to one of them after a takeover. */
 const SEGMENT_MARGIN_SECONDS = 2;
-/** Covers the fall to a lower rendition. */
-const LIMITED_LINK_MARGIN_SECONDS = 1;
+/** Covers a failed rise to a higher rendition. */
+const LIMITED_LINK_MARGIN_SECONDS = 1.5;
 /** How long an arrival counts. Each stall within STALL_MEMORY_SECONDS after the first doubles that. */
 const MEMORY_SECONDS = 20;
 const MAX_MEMORY_SECONDS = 160;

@@ -41,9 +41,9 @@ export class LinkMeter {
     this.#baselineLag = this.#lag;
   }
 
-  /** Whether the link has been busy, and has still delivered media slower than it plays. */
-  isFallingBehind() {
-    return this.isBusy() && this.#lag - this.#baselineLag > LAG_VARIATION_SECONDS;
+  /** @returns {number} By how many seconds the media has fallen behind its playback while the link has been busy. */
+  getDeficit() {
+    return this.isBusy() ? this.#lag - this.#baselineLag : 0;
   }
 
   getBusyTime() {

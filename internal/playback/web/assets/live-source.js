@@ -54,11 +54,6 @@ export class LiveSource {
     return 0;
   }
 
-  /** @returns {number} The Unix time in milliseconds of the end of the newest media. */
-  getEdgeTime() {
-    return Number(document.body.dataset.time) + this.#pipeline.arrivedAt;
-  }
-
   /**
    * Handles one response.
    * @param {AbortSignal} signal
@@ -131,9 +126,8 @@ export class LiveSource {
       isDiscontinuous: headers.has("Bitlark-Discontinuity"), isStreamed: this.#isStreaming,
     });
     for await (const chunk of exchange.readChunks()) {
-      this.#renditions.link.recordChunk(chunk.length, this.#pipeline.getReceivedSeconds());
       this.#pipeline.writeChunk(chunk);
-      if (this.#renditions.shouldAbandonBody()) {
+      if (this.#renditions.recordChunk(chunk.length, this.#pipeline.getReceivedSeconds())) {
         return;
       }
     }

@@ -16,6 +16,8 @@ const TICK_INTERVAL_MS = 100;
 const OFFLINE_RETRY_MS = 3_000;
 /** A smaller step back is a correction by the decoder, and no seek by the viewer. */
 const SEEK_TOLERANCE_SECONDS = 1;
+/** A viewer that is less far behind stays at the live endpoint until a request fails. The window would stall it, because that has only whole segments. */
+const WINDOW_THRESHOLD_SECONDS = 8;
 /** After a longer pause between arrivals, the broadcaster is silent instead of ahead. */
 const MAX_EXTRAPOLATION_SECONDS = 2;
 export const SLOW_LINK_STATUS = "Your connection is too slow for this stream";
@@ -74,12 +76,7 @@ export class Player {
   /** @returns {number} The seconds from the arrival of the newest media at the server to its display, without the network's delay. */
   getLatency() {
     const elapsedSeconds = this.isLive ? Math.min((performance.now() - this.#pipeline.arrivedAt) / 1000, MAX_EXTRAPOLATION_SECONDS) : 0;
-    return this.#getRemainingSeconds() + elapsedSeconds;
-  }
-
-  /** @returns {number} The program date time of the displayed frame in Unix milliseconds, or NaN. */
-  getProgramTime() {
-    return this.#pipeline.hasStarted ? this.#source.getEdgeTime() - 1000 * this.#getRemainingSeconds() : NaN;
+    return this.#pipeline.getForwardSeconds() + this.#source.getBacklog() + elapsedSeconds;
   }
 
   getPosition() {
@@ -131,10 +128,6 @@ export class Player {
     if (this.#status === PRIVATE_STATUS) {
       this.resumeStream();
     }
-  }
-
-  #getRemainingSeconds() {
-    return this.#pipeline.getForwardSeconds() + this.#source.getBacklog();
   }
 
   #isStalled() {
@@ -302,7 +295,8 @@ export class Player {
     if (isPlaying && this.#isStalled()) {
       this.renditions.recordStall();
     }
-    if (!this.isLive && source instanceof LiveSource && pipeline.hasStarted) {
+    const needsWindow = pipeline.getForwardSeconds() > WINDOW_THRESHOLD_SECONDS || this.session.problem !== "";
+    if (!this.isLive && source instanceof LiveSource && pipeline.hasStarted && needsWindow) {
       this.#runSource(new WindowSource(this.session, pipeline, this.renditions));
     } else if (isPlaying && source instanceof WindowSource && source.hasExpired) {
       this.rewindBy(0);

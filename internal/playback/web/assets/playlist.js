@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{segmentNumber: number, offsetSeconds: number}} Position The offset may lie outside the segment.
- * @typedef {{number: number, seconds: number, uri: string, mapUri: string, isDiscontinuous: boolean, isGap: boolean, endTime: number}} ListedSegment
+ * @typedef {{number: number, seconds: number, uri: string, mapUri: string, isDiscontinuous: boolean, isGap: boolean}} ListedSegment
  */
 
 /** The tracks of a segment end at slightly different times. */
@@ -30,7 +30,6 @@ export function parseSegments(playlist) {
     mapUri = tags.match(/^#EXT-X-MAP:URI="(.+)"/m)?.[1] ?? mapUri;
     return {
       number: parseInt(uri), seconds, uri, mapUri, isDiscontinuous: /^#EXT-X-DISCONTINUITY$/m.test(tags), isGap: /^#EXT-X-GAP$/m.test(tags),
-      endTime: Date.parse(tags.match(/^#EXT-X-PROGRAM-DATE-TIME:(.+)/m)?.[1] ?? "") + seconds * 1000,
     };
   }).filter(({ seconds }) => seconds >= 0);
 }

@@ -6,29 +6,37 @@ import { LinkMeter } from "./link-meter.js";
 
 /** The share of the link that a rendition may declare. The rest is for the container, and for catching up. */
 const USABLE_SHARE = 0.8;
-/** The wait before a rise. It grows with each rise that fails within PROBATION_MS. */
+/** The wait before a rise that the link's measured capacity allows. */
 const RISE_DELAY_MS = 4_000;
-const MAX_RISE_DELAY_MS = 120_000;
+/** The wait before any other rise. BBR paces at its own estimate, which rises only with the load, so bursts can hide a faster link. */
+const PROBE_DELAY_MS = 10_000;
+/** After a rise that fails within PROBATION_MS, that rendition waits for this time. Each further failure doubles it. */
+const MIN_BACKOFF_MS = 15_000;
+const MAX_BACKOFF_MS = 60_000;
 const PROBATION_MS = 15_000;
 /** For this long, the page reports a slow link, and avoids a rendition that has stopped. */
 const MEMORY_MS = 10_000;
 /** A rate that is measured for less time is mostly that of TCP's slow start. */
 const MIN_BUSY_TIME_MS = 500;
+/** How far the media may fall behind. A limited link has a wider buffer, which gives BBR the time to find its rate after a rise. */
+const MAX_DEFICIT_SECONDS = 0.3;
+const MAX_LIMITED_DEFICIT_SECONDS = 0.7;
 
 export class RenditionSelector {
-  /** @type {Rendition[]} Highest first, or empty for a broadcast with one rendition. */
+  /** @type {Rendition[]} Highest first, or empty if the broadcast declares none. */
   list = [];
   /** The rendition of the latest response. */
   current = "";
   /** The viewer's choice in the menu, or "" for the automatic one. */
   choice = "";
-  link = new LinkMeter();
 
+  #link = new LinkMeter();
   /** @type {string | undefined} Replaces current with the next request. */
   #replacement;
   #changedAt = performance.now();
   #risenAt = -Infinity;
-  #riseDelayMs = RISE_DELAY_MS;
+  /** @type {Map<string, {at: number, delayMs: number}>} The latest failed rise to each rendition. */
+  #backoffs = new Map();
   #slowAt = -Infinity;
   /** @type {Map<string, number>} When the server last lacked each rendition. */
   #missingTimes = new Map();
@@ -44,8 +52,12 @@ export class RenditionSelector {
    * @param {number} after The viewer's last segment.
    */
   readHeaders(headers, after) {
-    this.list = [...(headers.get("Bitlark-Renditions") ?? "").matchAll(/([^ ,=]+)=(\d+)/g)].map(([, name, bitrate]) => ({ name, bitrate: Number(bitrate) }));
-    this.current = headers.get("Bitlark-Rendition") ?? "";
+    /** @type {{name: string, bitrate_bps: number}[]} */
+    const declared = JSON.parse(headers.get("Bitlark-Renditions") ?? "[]");
+    if (headers.has("Bitlark-Segment")) {
+      this.list = declared.map(({ name, bitrate_bps: bitrate }) => ({ name, bitrate })).sort((first, second) => second.bitrate - first.bitrate);
+      this.current = headers.get("Bitlark-Rendition") ?? "";
+    }
     if (Number(headers.get("Bitlark-Missing")) > after) {
       this.#missingTimes.set(this.current, performance.now());
       this.#replacement = this.#findFitting(this.#getBitrate())?.name;
@@ -53,7 +65,7 @@ export class RenditionSelector {
   }
 
   isLinkLimited() {
-    return !this.choice && this.list.length > 1 && this.current !== this.list[0].name;
+    return !this.choice && this.list.length > 1 && (this.current !== this.list[0].name || this.#isOnProbation());
   }
 
   /** Whether the link is too slow, and no lower rendition can be chosen. */
@@ -63,14 +75,21 @@ export class RenditionSelector {
 
   /** Call it while playback has stalled. */
   recordStall() {
-    if (this.link.isFallingBehind() && this.link.getBusyTime() > 2 * MIN_BUSY_TIME_MS) {
-      this.fallBelow(this.link.getBusyRate());
+    if (this.#link.getDeficit() > MAX_DEFICIT_SECONDS && this.#link.getBusyTime() > 2 * MIN_BUSY_TIME_MS) {
+      this.fallBelow(this.#link.getBusyRate());
     }
   }
 
-  shouldAbandonBody() {
-    if (this.link.isFallingBehind() && this.link.getBusyTime() > MIN_BUSY_TIME_MS && this.link.getBusyRate() < this.#getBitrate()) {
-      this.fallBelow(this.link.getBusyRate());
+  /**
+   * Returns whether a lower rendition should replace the current one.
+   * @param {number} byteCount
+   * @param {number} receivedSeconds The duration of all media before this chunk.
+   */
+  recordChunk(byteCount, receivedSeconds) {
+    this.#link.recordChunk(byteCount, receivedSeconds);
+    const maxDeficit = this.isLinkLimited() ? MAX_LIMITED_DEFICIT_SECONDS : MAX_DEFICIT_SECONDS;
+    if (this.#link.getDeficit() > maxDeficit && this.#link.getBusyTime() > MIN_BUSY_TIME_MS && this.#link.getBusyRate() < this.#getBitrate()) {
+      this.fallBelow(this.#link.getBusyRate());
     }
     return this.#replacement !== undefined;
   }
@@ -83,9 +102,10 @@ export class RenditionSelector {
       this.#slowAt = now;
     } else if (this.#replacement === undefined) {
       this.#replacement = lower.name;
-      this.#riseDelayMs = now - this.#risenAt < PROBATION_MS ? Math.min(4 * this.#riseDelayMs, MAX_RISE_DELAY_MS) : RISE_DELAY_MS;
+      const previousDelayMs = this.#isOnProbation() ? this.#backoffs.get(this.current)?.delayMs ?? 0 : 0;
+      this.#backoffs.set(this.current, { at: now, delayMs: Math.min(Math.max(2 * previousDelayMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS) });
       this.#risenAt = -Infinity;
-      this.link.restartBusyTime();
+      this.#link.restartBusyTime();
     }
   }
 
@@ -95,14 +115,10 @@ export class RenditionSelector {
    */
   selectRendition(openRendition) {
     const now = performance.now();
-    const capacity = this.link.estimateCapacity();
     const isSettled = openRendition === undefined && now - this.#changedAt > RISE_DELAY_MS;
-    if (isSettled && capacity < this.#getBitrate()) {
-      this.fallBelow(capacity);
-    }
     const higher = this.#listAvailable().findLast(({ bitrate }) => bitrate > this.#getBitrate());
     let name = this.#replacement ?? (openRendition === undefined ? this.#findChoice()?.name : undefined);
-    if (!name && isSettled && higher && higher.bitrate < capacity * USABLE_SHARE && now - this.#changedAt > this.#riseDelayMs) {
+    if (!name && isSettled && higher && this.#mayRise(higher)) {
       [name, this.#risenAt] = [higher.name, now];
     }
     this.#replacement = undefined;
@@ -110,6 +126,17 @@ export class RenditionSelector {
       [this.current, this.#changedAt] = [name, now];
     }
     return this.current;
+  }
+
+  /** @param {Rendition} higher */
+  #mayRise({ name, bitrate }) {
+    const [now, backoff, seemsToFit] = [performance.now(), this.#backoffs.get(name), bitrate < this.#link.estimateCapacity() * USABLE_SHARE];
+    const isBackingOff = backoff && now - backoff.at < (seemsToFit ? MIN_BACKOFF_MS : backoff.delayMs);
+    return !isBackingOff && (seemsToFit || now - this.#changedAt > PROBE_DELAY_MS);
+  }
+
+  #isOnProbation() {
+    return performance.now() - this.#risenAt < PROBATION_MS;
   }
 
   #getBitrate() {

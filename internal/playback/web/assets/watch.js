@@ -1,12 +1,12 @@
 // Connects the controls of the watch page to a Player.
 
+import { buildClipUrl } from "./clip.js";
 import { EntrySelector } from "./entries.js";
 import { Player, SLOW_LINK_STATUS } from "./player.js";
 import { Session } from "./session.js";
 import { MediaSourceClass } from "./transmuxer.js";
 
 const REWIND_STEP_SECONDS = 30;
-const CLIP_DURATION_MS = 30_000;
 const REFRESH_INTERVAL_MS = 250;
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
@@ -74,18 +74,23 @@ function renderState(player) {
   setText(noticeLine, formatNotice(player));
   statusLine.dataset.playing = String(status === "Live" || status === "Rewound");
   detailsLine.textContent = session.server && `Server ${session.server} · ${player.getLatency().toFixed(1)} s behind live`;
-  rewindButton.disabled = !player.getPosition();
-  clipButton.disabled = Number.isNaN(player.getProgramTime());
+  rewindButton.disabled = clipButton.disabled = !player.getPosition();
   liveButton.disabled = player.isLive;
   renderQualityMenu(player);
 }
 
 /** @param {Player} player */
-function showClipLink(player) {
-  const [{ session }, endTime] = [player, player.getProgramTime()];
-  const [start, end] = [endTime - CLIP_DURATION_MS, endTime].map((time) => new Date(time).toISOString());
-  clipLink.href = session.buildUrl(`/hls/${session.stream}/clip.m3u8`, { start, end, token: "", region: "", rendition: player.renditions.choice }).href;
-  clipLink.textContent = `Clip up to ${new Date(endTime).toLocaleTimeString()}, stored for about 4 minutes`;
+async function showClipLink(player) {
+  const position = player.getPosition();
+  clipLink.removeAttribute("href");
+  try {
+    if (position) {
+      clipLink.href = await buildClipUrl(player.session, position, player.renditions.choice);
+      clipLink.textContent = "Open the clip. Its video is stored for 5 minutes";
+    }
+  } catch (error) {
+    clipLink.textContent = `No clip: ${/** @type {Error} */ (error).message}`;
+  }
 }
 
 if (MediaSourceClass) {

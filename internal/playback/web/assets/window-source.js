@@ -15,6 +15,8 @@ const PROBE_INTERVAL_MS = 1_000;
 /** Only a reload shows a new segment, a takedown or a raid. It also keeps the slot. */
 const RELOAD_INTERVAL_MS = 2_000;
 const IDLE_POLL_MS = 100;
+/** The STABLE-VARIANT-ID of a broadcast that declares no renditions. */
+const UNDECLARED_VARIANT = "source";
 
 export class WindowSource {
   isIdle = false;
@@ -34,7 +36,6 @@ export class WindowSource {
   #hasEndList = false;
   /** @type {ListedSegment[]} Those that the pipeline lacks, including any that have expired. */
   #pending = [];
-  #edgeTime = NaN;
   #initialization = { uri: "", bytes: new Uint8Array() };
 
   /**
@@ -57,11 +58,6 @@ export class WindowSource {
   /** @returns {number} The seconds of media that the server has and the pipeline lacks. */
   getBacklog() {
     return this.#pending.reduce((sum, { seconds }) => sum + seconds, 0);
-  }
-
-  /** @returns {number} The Unix time in milliseconds of the end of the newest media. */
-  getEdgeTime() {
-    return this.#edgeTime;
   }
 
   /**
@@ -95,10 +91,11 @@ export class WindowSource {
     const timer = setInterval(() => fetch(new URL("/healthz", url), { mode: "no-cors", signal: AbortSignal.timeout(SILENCE_TIMEOUT_MS) })
       .catch((error) => request.controller.abort(error)), PROBE_INTERVAL_MS);
     const variants = parseVariants(await new Exchange(request, signal, ENTRY_TIMEOUT_MS).readText().finally(() => clearInterval(timer)));
-    this.#renditions.setList(variants.length > 1 ? variants : []);
+    const hasRenditions = variants.length > 1 || variants[0].name !== UNDECLARED_VARIANT;
+    this.#renditions.setList(hasRenditions ? variants : []);
     const name = this.#renditions.selectRendition();
     const variant = variants.find((candidate) => candidate.name === name) ?? variants[0];
-    this.#renditions.current = this.#rendition = variants.length > 1 ? variant.name : "";
+    this.#renditions.current = this.#rendition = hasRenditions ? variant.name : "";
     this.#setPlaylistUrl(variant.url);
     this.#reloadAt = 0;
   }
@@ -140,7 +137,6 @@ export class WindowSource {
     this.hasExpired = nextNumber < listed[0].number;
     this.isIdle = this.#pending.length === 0;
     this.#hasEndList = playlist.includes("#EXT-X-ENDLIST");
-    this.#edgeTime = listed[listed.length - 1].endTime;
     this.#reloadAt = performance.now() + RELOAD_INTERVAL_MS;
   }
 
@@ -181,7 +177,7 @@ export class WindowSource {
     this.#pipeline.beginBody({ number, rendition: this.#rendition, offset: 0, isDiscontinuous, isStreamed: false });
     this.#pipeline.writeChunk(this.#initialization.bytes);
     for await (const chunk of exchange.readChunks()) {
-      this.#renditions.link.recordChunk(chunk.length, this.#pipeline.getReceivedSeconds());
+      this.#renditions.recordChunk(chunk.length, this.#pipeline.getReceivedSeconds());
       this.#pipeline.writeChunk(chunk);
     }
     this.#pipeline.endSegment();
