@@ -3,6 +3,8 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -39,5 +41,21 @@ func TestRoutes(t *testing.T) {
 		if recorder.Code != testCase.status || !strings.Contains(recorder.Body.String(), testCase.content) {
 			t.Errorf("GET %s = %d %.600s, expected %d with %q", testCase.path, recorder.Code, recorder.Body, testCase.status, testCase.content)
 		}
+	}
+}
+
+// A repeated name is a syntax error in the bundle, which the checks of the separate modules cannot find.
+func TestBundleDeclaresEachNameOnce(t *testing.T) {
+	bundle := bundleModule(os.DirFS("assets"), "watch.js", map[string]bool{})
+	isDeclared := make(map[string]bool)
+	for _, match := range regexp.MustCompile(`(?m)^(?:export )?(?:async )?(?:const|let|class|function) (\w+)`).FindAllSubmatch(bundle, -1) {
+		if name := string(match[1]); isDeclared[name] {
+			t.Errorf("the bundle declares %s twice", name)
+		} else {
+			isDeclared[name] = true
+		}
+	}
+	if !isDeclared["Player"] {
+		t.Error("the bundle does not declare Player")
 	}
 }

@@ -1,6 +1,7 @@
 // Feeds a pipeline from the live endpoint, part by part. docs/reference/parts.md has the protocol.
 
 import { Exchange, SILENCE_TIMEOUT_MS, sleepFor, startRequest, StatusError } from "./request.js";
+import { parseLink } from "./session.js";
 
 /** @import { Pipeline } from "./pipeline.js" */
 /** @import { RenditionSelector } from "./renditions.js" */
@@ -28,6 +29,8 @@ export class LiveSource {
   #session;
   #pipeline;
   #renditions;
+  /** The query of the Link that followed segment after. A node may add parameters to it. */
+  #linkParameters = new URLSearchParams();
   #isStreaming = false;
   #failedAt = -Infinity;
   #endedAt = Infinity;
@@ -97,7 +100,8 @@ export class LiveSource {
     const open = this.#pipeline.openSegment;
     const rendition = this.#renditions.selectRendition(open?.rendition);
     return this.#session.buildUrl(`/v1/streams/${this.#session.stream}/live`, {
-      ...JOIN_PARAMETERS, rendition, after: this.after ? String(this.after) : "", offset: String(open?.rendition === rendition ? open.byteCount : 0),
+      ...Object.fromEntries(this.#linkParameters), ...JOIN_PARAMETERS, rendition,
+      after: this.after ? String(this.after) : "", offset: String(open?.rendition === rendition ? open.byteCount : 0),
     });
   }
 
@@ -135,6 +139,8 @@ export class LiveSource {
     if (headers.has("Repr-Digest")) {
       this.#pipeline.endSegment();
       this.after = number;
+      this.#linkParameters = parseLink(response);
+      ["token", "signature"].forEach((name) => this.#linkParameters.delete(name)); // The session has newer ones.
     }
   }
 }

@@ -11,8 +11,8 @@ const RISE_DELAY_MS = 4_000;
 /** The wait before any other rise. BBR paces at its own estimate, which rises only with the load, so bursts can hide a faster link. */
 const PROBE_DELAY_MS = 10_000;
 /** After a rise that fails within PROBATION_MS, that rendition waits for this time. Each further failure doubles it. */
-const MIN_BACKOFF_MS = 15_000;
-const MAX_BACKOFF_MS = 60_000;
+const MIN_PROBE_BACKOFF_MS = 15_000;
+const MAX_PROBE_BACKOFF_MS = 60_000;
 const PROBATION_MS = 15_000;
 /** For this long, the page reports a slow link, and avoids a rendition that has stopped. */
 const MEMORY_MS = 10_000;
@@ -38,7 +38,7 @@ export class RenditionSelector {
   /** @type {Map<string, {at: number, delayMs: number}>} The latest failed rise to each rendition. */
   #backoffs = new Map();
   #slowAt = -Infinity;
-  /** @type {Map<string, number>} When the server last lacked each rendition. */
+  /** @type {Map<string, number>} When the server last refused each rendition. */
   #missingTimes = new Map();
 
   /** @param {Rendition[]} list */
@@ -59,9 +59,14 @@ export class RenditionSelector {
       this.current = headers.get("Bitlark-Rendition") ?? "";
     }
     if (Number(headers.get("Bitlark-Missing")) > after) {
-      this.#missingTimes.set(this.current, performance.now());
-      this.#replacement = this.#findFitting(this.#getBitrate())?.name;
+      this.recordRefusal();
     }
+  }
+
+  /** The server lacks the current rendition, or the capacity for it. */
+  recordRefusal() {
+    this.#missingTimes.set(this.current, performance.now());
+    this.#replacement = this.#findFitting(this.#getBitrate())?.name;
   }
 
   isLinkLimited() {
@@ -103,7 +108,7 @@ export class RenditionSelector {
     } else if (this.#replacement === undefined) {
       this.#replacement = lower.name;
       const previousDelayMs = this.#isOnProbation() ? this.#backoffs.get(this.current)?.delayMs ?? 0 : 0;
-      this.#backoffs.set(this.current, { at: now, delayMs: Math.min(Math.max(2 * previousDelayMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS) });
+      this.#backoffs.set(this.current, { at: now, delayMs: Math.min(Math.max(2 * previousDelayMs, MIN_PROBE_BACKOFF_MS), MAX_PROBE_BACKOFF_MS) });
       this.#risenAt = -Infinity;
       this.#link.restartBusyTime();
     }
@@ -131,7 +136,7 @@ export class RenditionSelector {
   /** @param {Rendition} higher */
   #mayRise({ name, bitrate }) {
     const [now, backoff, seemsToFit] = [performance.now(), this.#backoffs.get(name), bitrate < this.#link.estimateCapacity() * USABLE_SHARE];
-    const isBackingOff = backoff && now - backoff.at < (seemsToFit ? MIN_BACKOFF_MS : backoff.delayMs);
+    const isBackingOff = backoff && now - backoff.at < (seemsToFit ? MIN_PROBE_BACKOFF_MS : backoff.delayMs);
     return !isBackingOff && (seemsToFit || now - this.#changedAt > PROBE_DELAY_MS);
   }
 

@@ -9,6 +9,14 @@ const MAX_BACKOFF_MS = 4_000;
 export const NO_CAPACITY_PROBLEM = "urn:bitlark:no-capacity";
 export const SLOW_LINK_PROBLEM = "urn:bitlark:slow-link";
 
+/**
+ * Returns the query of the next request that response names.
+ * @param {Response} response
+ */
+export function parseLink(response) {
+  return new URLSearchParams(response.headers.get("Link")?.match(/\?([^>]*)/)?.[1]);
+}
+
 export class Session {
   /** The page's own query, such as its region and its signature. It applies to each request. */
   query = new URLSearchParams(location.search);
@@ -92,7 +100,7 @@ export class Session {
 
   /** @param {Response} response */
   #readLink(response) {
-    const parameters = new URLSearchParams(response.headers.get("Link")?.match(/\?([^>]*)/)?.[1]);
+    const parameters = parseLink(response);
     this.token = parameters.get("token") ?? this.token;
     this.region = parameters.get("region") ?? this.region;
   }

@@ -2,6 +2,7 @@
 
 import { parseSegments, parseVariants, resolvePosition } from "./playlist.js";
 import { Exchange, SILENCE_TIMEOUT_MS, sleepFor, startRequest, StatusError } from "./request.js";
+import { NO_CAPACITY_PROBLEM } from "./session.js";
 
 /** @import { Pipeline } from "./pipeline.js" */
 /** @import { ListedSegment, Position } from "./playlist.js" */
@@ -79,7 +80,11 @@ export class WindowSource {
       }
     } catch (error) {
       this.#playlistUrl = "";
-      throw error;
+      if (!(error instanceof StatusError) || error.response.status !== 403 || error.problemType !== NO_CAPACITY_PROBLEM) {
+        throw error;
+      }
+      this.#renditions.recordRefusal();
+      await sleepFor(IDLE_POLL_MS, signal);
     }
   }
 
