@@ -114,7 +114,7 @@ func TestWatchPageRenewsItsSignatureAndMakesAClip(t *testing.T) {
 	browser := startBrowser(t)
 	flags := []string{"--private-streams=paid", "--playback-secret-file=" + writeTestFile(t, filepath.Join(t.TempDir(), "secret"), secret)}
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, DirectoryFlags: flags, ServerFlags: flags})
-	startDemoWithHistory(t, c, "paid", 40)
+	startSegmentBroadcast(t, c, "paid", encodeBrowserSegments(t, 108, "64x36", "-c:a", "aac"), 34)
 	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/paid")
 	sendSignature := func(validity time.Duration) {
 		signature, err := client.SignPlayback([]byte(secret), "paid", "user-7", time.Now().Add(validity))
