@@ -90,7 +90,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		skips.applyTags(listed.infos)
 	}
 	sessions[path.viewerID] = progress{
-		firstNumber: listed.infos[0].Number, lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
+		firstNumber: max(listed.infos[0].Number, previous.firstNumber), lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 		skips: skips, partTarget: listed.parts.target,
 	}
 	return listed, nil
