@@ -87,14 +87,16 @@ func TestReadTokenListsViewersWithVideoAndTheirUsage(t *testing.T) {
 	saved := watched.listEvents()
 	expectedBytes := int64(len(waitForStatus(t, http.StatusOK, http.MethodGet, fmt.Sprintf("%s/v1/streams/watched/segments/%d", c.DirectoryURLs[0], saved[0].Number), "", "")))
 	checkUsage := func() error {
-		receivedBytes := expectedBytes
+		receivedBytes, repeatedBytes := expectedBytes, int64(0)
 		for _, viewer := range viewers {
+			repeatedBytes += expectedBytes * int64(len(viewer.Retries.listEvents())) // A server may have sent the body of a request that has timed out.
 			for _, delivery := range viewer.listEvents() {
 				receivedBytes += int64(len(delivery.Body))
 			}
 		}
 		maxSeconds := 2 * (time.Since(joinedAt) + time.Second).Seconds()
-		if byteCount, viewerSeconds, missing := sumUsage(t, reader, "watched", start); byteCount != receivedBytes || viewerSeconds < 3 || viewerSeconds > maxSeconds || missing != nil {
+		byteCount, viewerSeconds, missing := sumUsage(t, reader, "watched", start)
+		if byteCount < receivedBytes || byteCount > receivedBytes+repeatedBytes || viewerSeconds < 3 || viewerSeconds > maxSeconds || missing != nil {
 			return fmt.Errorf("usage = %d bytes and %v viewer-seconds without %v, expected %d and 3 to %v from all servers", byteCount, viewerSeconds, missing, receivedBytes, maxSeconds)
 		}
 		return nil
