@@ -25,3 +25,14 @@ It also removes three workarounds: the logger that postponed a shutdown, the che
 Forward error correction is gone. A caller that asks for it is answered without it.
 
 libsrt 1.5.1 aborted when it renewed its key every 100 packets at 4 Mbit/s, also without loss. The guess is that it renewed twice between two acknowledgements, since this receiver sends no light ones. Every 600 packets works; the default is 16 million.
+
+## Cost
+
+Measured with 60 streams of 6 Mbit/s on 6 cores, in parts of 500 ms, alternately with 56604d12 (`BenchmarkIngress -ingress-streams 60`). The new code also has renditions.
+
+| Percent of a core for each stream | Before | After |
+|---|---|---|
+| SRT | 1.29, 1.30, 1.31, with 3.2 MB | 1.01, 0.99, 1.03, with 2.2 MB |
+| RTMP | 0.69, 0.62, 0.66 | 0.60, 0.86, 0.63 |
+
+RTMP's 0.86 was not traced. The host was shared, with a load average of about 60.

@@ -8,19 +8,23 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // variantSender sends the requests of one variant of -var_stream_map in real time. Its files differ from those of others only in a digit.
 type variantSender struct {
 	number, fileCount int
-	isMP4, isKilled   bool
-	delay, duration   time.Duration
+	// name is that of the playlist, and "" selects v and the number.
+	name            string
+	isMP4, isKilled bool
+	delay, duration time.Duration
 	// chooseServer gets the index of the file, and 0, 1 or 2 for the section, the file or the playlist. nil chooses server 0.
 	chooseServer func(index, request int) int
 }
 
 func (v variantSender) startRequests(c *hlsCluster) {
 	duration, extension, playlist := cmp.Or(v.duration, 2*time.Second), ".ts", "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:0\n"
+	v.name = cmp.Or(v.name, fmt.Sprint("v", v.number))
 	send := func(index, request int, name, body string) {
 		server := 0
 		if v.chooseServer != nil {
@@ -36,7 +40,7 @@ func (v variantSender) startRequests(c *hlsCluster) {
 		send(0, 0, section, formatBox("moov", string(rune('A'+v.number))))
 	}
 	for index := range v.fileCount {
-		name, body := fmt.Sprintf("v%d%d%s", v.number, index, extension), fmt.Sprint(v.number, ".", index)
+		name, body := fmt.Sprint(v.name, index, extension), fmt.Sprint(v.number, ".", index)
 		if playlist += fmt.Sprintf("#EXTINF:%.1f,\n%s\n", duration.Seconds(), name); index == v.fileCount-1 && !v.isKilled {
 			playlist += "#EXT-X-ENDLIST\n"
 		}
@@ -44,7 +48,7 @@ func (v variantSender) startRequests(c *hlsCluster) {
 			body = formatBox("moof", body)
 		}
 		send(index, 1, name, body)
-		send(index, 2, fmt.Sprintf("v%d.m3u8", v.number), playlist)
+		send(index, 2, v.name+".m3u8", playlist)
 	}
 }
 
@@ -92,6 +96,11 @@ func TestVariantsBecomeRenditions(t *testing.T) {
 			expected: map[string]string{"v0": "0.0 0.1 0.2 0.3 0.4 0.5 0.6 0.7", "v1": "1.0 1.1 - - -"}},
 		"a late one": {senders: []variantSender{{fileCount: 4}, {number: 1, fileCount: 4, delay: 1500 * time.Millisecond}},
 			expected: map[string]string{"v0": "0.0 | - 0.1 0.2 0.3", "v1": "0.0 | 1.0 1.1 1.2 1.3"}},
+		"file names that both use": {senders: []variantSender{{name: "a", fileCount: 13}, {name: "a1", number: 1, fileCount: 13}}, expected: map[string]string{
+			"a": "0.0 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 0.10 0.11 0.12", "a1": "1.0 1.1 1.2 1.3 1.4 1.5 1.6 1.7 1.8 1.9 1.10 1.11 1.12",
+		}},
+		"the file name of a stopped one": {senders: []variantSender{{name: "a", fileCount: 12}, {name: "a1", number: 1, fileCount: 2, isKilled: true}}, isLive: true,
+			expected: map[string]string{"a": "0.0 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 0.10 0.11"}},
 		"a ninth": {senders: repeatSender(9, variantSender{fileCount: 2}), expected: map[string]string{"v7": "7.0 7.1"}, expectedCause: "at most 8 renditions"},
 		"unaligned": {senders: []variantSender{{fileCount: 4}, {number: 1, fileCount: 3, duration: 2800 * time.Millisecond, delay: -time.Second / 2}},
 			expected: map[string]string{"v0": "0.0 0.1 0.2 0.3"}, expectedCause: "keyframes are not aligned"},
@@ -121,4 +130,27 @@ func TestVariantsBecomeRenditions(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With -http_persistent, ffmpeg sends each request after the response to the previous one.
+func TestVariantsThatAwaitEachResponseKeepTheirFirstFiles(t *testing.T) {
+	var saved string
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		for index := range 3 {
+			time.Sleep(2 * time.Second)
+			for _, name := range []string{"high", "low"} {
+				c.putFile(0, fmt.Sprintf("1/%s%d.ts", name, index), fmt.Sprint(name, index))
+				c.putFile(0, "1/"+name+".m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2.0,\n%s%[1]d.ts\n", index, name))
+			}
+		}
+		saved = c.describeRendition("low")
+	})
+	if !strings.HasSuffix(saved, "low2") {
+		t.Errorf("rendition low has %q, expected it to continue after its start", saved)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if saved != "low0 low1 low2" {
+			t.Errorf("rendition low has %q, expected all of its files", saved)
+		}
+	})
 }

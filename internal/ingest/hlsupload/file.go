@@ -141,7 +141,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 		r.updateState(func() { r.interruptedIndex = new(f.index) })
 	case err == nil && result.Created:
 		r.updateState(func() {
-			r.lastSaved[f.rendition], r.interruptedIndex = &file{fileName: f.fileName, timing: f.timing, listing: f.listing}, nil
+			r.lastSaved[f.rendition], r.interruptedIndex = &file{fileName: f.fileName, rendition: f.rendition, timing: f.timing, listing: f.listing}, nil
 		})
 		if hasMissedPredecessor && f.rendition == "" { // The stream's health counts the gaps of a rendition.
 			r.losses.reportLoss(ctx, r.getRunID(f.pattern), f.index-f.listing.unusedIndexCount, f.listing.position)

@@ -16,7 +16,9 @@ const (
 	// playlist, or sends it only after the response, is delayed for a twentieth of the time.
 	listingRetryInterval = 20 * listingTimeout
 	maxListingCount      = 2 * maxTicketCount
-	maxPlaylistCount     = 2 * segment.MaxRenditionCount
+	// maxRecentCount is half the least distance between two files with one name.
+	maxRecentCount   = 5
+	maxPlaylistCount = 2 * segment.MaxRenditionCount
 )
 
 // listing is one entry of a media playlist.
@@ -33,6 +35,7 @@ type listing struct {
 	// sequence is the media sequence number.
 	sequence   uint64
 	isOnlyFile bool
+	arrivedAt  time.Time
 	// isFinal is true for the last file of a playlist that has ended.
 	isFinal bool
 }
@@ -49,10 +52,17 @@ func findEntry(entries []listing, name string) int {
 	return slices.IndexFunc(entries, func(entry listing) bool { return entry.name == name })
 }
 
-// findListing returns zero if no playlist has the file.
-func (l *listings) findListing(name string) listing {
-	for _, entries := range l.byPlaylist {
-		if index := findEntry(entries, name); index >= 0 {
+// findListing returns zero if no playlist has the file. It requires r.mu.
+func (r *run) findListing(name string) listing {
+	matched, _, isMatched := r.matchFileName(name)
+	for _, entries := range r.listings.byPlaylist {
+		index := findEntry(entries, name)
+		if index < 0 {
+			continue
+		}
+		// An old entry of another variant is that of an earlier file with the same name.
+		isOld := len(entries)-index > maxRecentCount || time.Since(entries[index].arrivedAt) > arrivalTimeout
+		if !isOld || !isMatched || matched.Name == entries[index].getRenditionName() {
 			return entries[index]
 		}
 	}
@@ -75,6 +85,7 @@ func (l *listings) addPlaylist(parsed playlist) {
 			known := &entries[index]
 			known.isOnlyFile, known.unusedIndexCount = known.isOnlyFile || listed.isOnlyFile, max(known.unusedIndexCount, listed.unusedIndexCount)
 		} else {
+			listed.arrivedAt = time.Now()
 			entries = append(entries[max(len(entries)+1-maxListingCount, 0):], listed)
 		}
 		l.lastDuration = cmp.Or(listed.duration, l.lastDuration)
@@ -85,12 +96,12 @@ func (l *listings) addPlaylist(parsed playlist) {
 // waitForListing returns the playlist entry of a file, or zero if that is late. Only the entry tells how long the file's last frame lasts,
 // and which variant a name such as stream_10.ts has. So a run with several playlists saves no file without one, unless the record knows its prefix.
 func (r *run) waitForListing(name string, startedAt time.Time) (listed listing, err error) {
-	isListed := func() bool { return r.listings.findListing(name).playlist != "" }
+	isListed := func() bool { return r.findListing(name).playlist != "" }
 	if !r.waitUntil(startedAt.Add(listingTimeout), func() bool { return isListed() || time.Since(r.listings.timedOutAt) < listingRetryInterval }) {
 		r.updateState(func() { r.listings.timedOutAt = time.Now() })
 	}
 	if !r.waitUntil(startedAt.Add(reorderTimeout), func() bool {
-		_, _, isMatched := matchFileName(r.record, name)
+		_, _, isMatched := r.matchFileName(name)
 		return isListed() || isMatched || !r.listings.hasSeveralPlaylists()
 	}) {
 		return listed, newUnlistedProblem(name)
@@ -101,7 +112,7 @@ func (r *run) waitForListing(name string, startedAt time.Time) (listed listing, 
 // getListing returns the playlist entry of a file, or zero if none has arrived.
 func (r *run) getListing(name string) (listed listing, err error) {
 	r.readState(func() {
-		if listed = r.listings.findListing(name); r.listings.refusal != "" {
+		if listed = r.findListing(name); r.listings.refusal != "" {
 			err = r.newRefusal(r.listings.refusal)
 		}
 	})

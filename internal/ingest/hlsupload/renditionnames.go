@@ -47,15 +47,33 @@ func findRendition(renditions []metadata.EncoderRendition, name string) int {
 	return slices.IndexFunc(renditions, func(rendition metadata.EncoderRendition) bool { return rendition.Name == name })
 }
 
-// matchFileName returns the rendition and the media sequence number of a file that no playlist has listed. It finds none
-// if several renditions could have that name.
-func matchFileName(record metadata.EncoderRecord, name string) (matched metadata.EncoderRendition, index uint64, found bool) {
-	matchCount := 0
-	for _, rendition := range record.Renditions {
-		digits, hasPrefix := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), rendition.FilePrefix)
-		if number, err := strconv.ParseUint(digits, 10, 62); hasPrefix && rendition.FilePrefix != "" && err == nil {
-			matched, index, matchCount = rendition, number, matchCount+1
+// matchFileName returns the rendition and the media sequence number that the name of a file implies. It requires r.mu.
+// 720p600.ts is both file 600 of 720p and file 0 of 720p60. Those numbers differ by at least 10, so the nearer to the run's newest decides.
+func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, index uint64, found bool) {
+	if !r.record.HasRenditions() {
+		return matched, 0, false
+	}
+	variants, newest := slices.Clone(r.record.Renditions), int64(-1)
+	for _, entries := range r.listings.byPlaylist { // A recovered record has no prefixes.
+		last := entries[len(entries)-1]
+		variants, newest = append(variants, last.describeVariant()), max(newest, int64(last.sequence))
+	}
+	for _, saved := range r.lastSaved {
+		if saved.rendition != "" {
+			newest = max(newest, int64(saved.index))
 		}
 	}
-	return matched, index, matchCount == 1 && record.HasRenditions()
+	measureDistance := func(index uint64) int64 { return max(int64(index)-newest, newest-int64(index)) }
+	for _, variant := range variants {
+		digits, hasPrefix := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), variant.FilePrefix)
+		number, err := strconv.ParseUint(digits, 10, 62)
+		switch {
+		case !hasPrefix || variant.FilePrefix == "" || err != nil || (found && variant.Name == matched.Name):
+		case found && newest < 0:
+			return matched, 0, false
+		case !found || measureDistance(number) < measureDistance(index):
+			matched, index, found = variant, number, true
+		}
+	}
+	return matched, index, found
 }

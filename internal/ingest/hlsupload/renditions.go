@@ -41,7 +41,7 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	}
 	variant, index, found := f.listing.describeVariant(), f.listing.sequence, f.listing.playlist != ""
 	if !found {
-		if variant, index, found = matchFileName(record, f.name); !found {
+		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {
 			return newUnlistedProblem(f.name)
 		}
 		f.listing.section = variant.Section

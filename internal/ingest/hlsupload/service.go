@@ -309,9 +309,11 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 	if name := parseFileName(request.PathValue("file")); name.pattern != "" {
 		own.rank = name.index + 1
 	}
-	if rendition, index, found := matchFileName(source.getRecord(), request.PathValue("file")); found {
-		own.rendition, own.rank = rendition.Name, index+1
-	}
+	source.readState(func() {
+		if rendition, index, found := source.matchFileName(request.PathValue("file")); found {
+			own.rendition, own.rank = rendition.Name, index+1
+		}
+	})
 	if err := source.addTicket(own); err != nil {
 		return err
 	}

@@ -24,7 +24,8 @@ const (
 var errSectionMissing = errors.New("the initialization section has not arrived")
 
 func newVariantProblem(fileName string) error {
-	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number, or a playlist with %%v in its name; remove -strftime", fileName)
+	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number (no -strftime), "+
+		"or a distinct variant name other than index and no -hls_playlist_type vod", fileName)
 }
 
 func countSectionBytes(record metadata.EncoderRecord) (byteCount int) {
