@@ -147,6 +147,7 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: p.describeRemainder(newest),
 		BitrateBps: proven.Location.BitrateBps, IsNewPath: p.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
+		IsSaturated: p.service.options.IsSaturated(),
 	}
 	var limited selection.Estimate
 	state.Estimate, limited = p.extrapolateEstimate(findLargestAbove(proven.Snapshot, after), state.BitrateBps)

@@ -41,6 +41,8 @@ type State struct {
 	FollowsJump bool
 	// QueueDelay is how long a body would wait for the server's link.
 	QueueDelay time.Duration
+	// IsSaturated is true if the server lacks CPU time, which can interrupt a body.
+	IsSaturated bool
 	// ReplayedUntil is that of the viewer's previous Choice, or zero if it has waited for a save since.
 	ReplayedUntil time.Time
 	// IsNewPath is true if this server has sent the viewer no body yet, so Estimate is from another path.
@@ -75,6 +77,8 @@ type Choice struct {
 	Deadline time.Time
 	// boundAt is the end of the body's freshness bound, or zero if it is a first body or its link is unmeasured.
 	boundAt time.Time
+	// minDeadline, unless zero, is the earliest result of ComputeBodyDeadline.
+	minDeadline time.Time
 	// slowestTime is the predicted time of the transfer, if the server's link slows it to its reserved rate.
 	slowestTime time.Duration
 	// LatestStart is the last instant at which the body can start and be in time.
@@ -92,7 +96,7 @@ type Choice struct {
 // delay extends Deadline, because a reset would only add a handshake to its load. But while the body can be in time, no extension
 // passes the freshness bound: a link that has slowed then gets a reset and a marker, and no late body.
 func (c Choice) ComputeBodyDeadline(startAt time.Time) time.Time {
-	extended := c.Deadline.Add(max(startAt.Sub(c.LatestStart), 0))
+	extended := timing.GetLater(c.Deadline.Add(max(startAt.Sub(c.LatestStart), 0)), c.minDeadline)
 	limit := timing.GetLater(c.boundAt.Add(-timeouts.PathAllowance), startAt.Add(c.slowestTime+timeouts.PathAllowance))
 	if limit.After(c.boundAt) {
 		return extended
@@ -160,6 +164,9 @@ func chooseByDeadline(state State) Choice {
 		}
 		if state.Now.Add(max(queueDelay, 0)).Before(choice.LatestStart) {
 			choice.Deadline = choice.Deadline.Add(min(busyDelay, timeouts.ResumeAllowance))
+			if state.IsSaturated && !choice.boundAt.IsZero() { // A backlog starts as late as it can. The rest of the bound is for a marker.
+				choice.minDeadline = choice.boundAt.Add(-timeouts.PathAllowance)
+			}
 			return choice
 		}
 	}
