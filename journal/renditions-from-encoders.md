@@ -43,9 +43,10 @@ An audio-only variant is often a few frames longer, and can then have one more f
 
 An independent, model-run test found that `720p` and `720p60` both write `720p600.ts`, 20 minutes apart, which refused the run. The candidate nearer to the run's newest number now wins.
 
-## Left open
+The same test lost the first files with `-http_persistent 1`: ffmpeg then waits for each file's response before it sends the playlist, so they could not wait for each other.
+A first file of ffmpeg without a playlist after 0.8 s now gets 202, and is saved afterwards. The cost is the directory node's retry of that one file. The default name `index0.ts` is exempt.
 
-With `-http_persistent 1`, ffmpeg waits for each file's response before it sends the playlist, so the first files cannot wait for each other. Answering before the save would end that, at the cost of the directory node's retry. It was not built.
+## Left open
 
 The first segment of an opened broadcast still needs etcd, for the reason in [open-losses](open-losses.md#the-first-segment-of-an-opened-broadcast). No rule was found for ffmpeg's first files far from etcd either:
 a start needs one write, ffmpeg repeats nothing, and [a longer timeout](bug-ffmpeg-distant-etcd.md#open-from-about-400-ms) saved no file in real runs. Neither was attempted again.

@@ -41,6 +41,7 @@ type hlsCluster struct {
 	keyVersion atomic.Int64
 	isEtcdDown atomic.Bool
 	etcdDelay  time.Duration
+	userAgent  string
 	// blockedUntil delays the uploads of each server.
 	blockedUntil [4]time.Time
 	log          strings.Builder
@@ -106,7 +107,9 @@ func (c *hlsCluster) SwapEncoder(ctx context.Context, _ string, record metadata.
 func (c *hlsCluster) putFile(server int, name, body string) {
 	response := httptest.NewRecorder()
 	url := fmt.Sprintf("/ingest/%s/secret%d/%s", streamlog.HLSTestStream, c.keyVersion.Load(), name)
-	c.muxes[server].ServeHTTP(response, httptest.NewRequest(http.MethodPut, url, strings.NewReader(body)))
+	request := httptest.NewRequest(http.MethodPut, url, strings.NewReader(body))
+	request.Header.Set("User-Agent", c.userAgent)
+	c.muxes[server].ServeHTTP(response, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	fmt.Fprintln(&c.responses, name, response.Code, strings.TrimSpace(response.Body.String()))

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/streamlog"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // variantSender sends the requests of one variant of -var_stream_map in real time. Its files differ from those of others only in a digit.
@@ -134,8 +133,8 @@ func TestVariantsBecomeRenditions(t *testing.T) {
 
 // With -http_persistent, ffmpeg sends each request after the response to the previous one.
 func TestVariantsThatAwaitEachResponseKeepTheirFirstFiles(t *testing.T) {
-	var saved string
 	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.userAgent = "Lavf/59.27.100"
 		for index := range 3 {
 			time.Sleep(2 * time.Second)
 			for _, name := range []string{"high", "low"} {
@@ -143,14 +142,8 @@ func TestVariantsThatAwaitEachResponseKeepTheirFirstFiles(t *testing.T) {
 				c.putFile(0, "1/"+name+".m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2.0,\n%s%[1]d.ts\n", index, name))
 			}
 		}
-		saved = c.describeRendition("low")
-	})
-	if !strings.HasSuffix(saved, "low2") {
-		t.Errorf("rendition low has %q, expected it to continue after its start", saved)
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if saved != "low0 low1 low2" {
-			t.Errorf("rendition low has %q, expected all of its files", saved)
+		if actual := c.describeRendition("high") + " " + c.describeRendition("low"); actual != "high0 high1 high2 low0 low1 low2" {
+			c.t.Errorf("the renditions have %q, expected all of their files:\n%s", actual, &c.responses)
 		}
 	})
 }

@@ -88,6 +88,9 @@ func TestEncodersSupplyRenditions(t *testing.T) {
 		"hls": func(_ *testing.T, s ingressStream) {
 			s.checkRenditions(s.startVariants("ffmpeg", aligned, "", "%v.m3u8"), frames, "high", "low", "audio")
 		},
+		"hls-persistent": func(_ *testing.T, s ingressStream) {
+			s.checkRenditions(s.startVariants("ffmpeg", aligned, "-http_persistent 1 -hls_list_size 1", "%v.m3u8"), frames, "high", "low", "audio")
+		},
 		"hls-mp4": func(_ *testing.T, s ingressStream) {
 			s.checkRenditions(s.startVariants(os.Getenv(modernFFmpegVariable), aligned, "-hls_segment_type fmp4", "%v/index.m3u8"), frames, "high", "low", "audio")
 		},

@@ -30,6 +30,8 @@ type ticket struct {
 	// rank is 0 for an initialization section, and otherwise the index plus 1.
 	rank       uint64
 	isArriving bool
+	// detached, unless nil, continues after the response, with the ticket and the body. Only the request sets it.
+	detached func()
 }
 
 func (t *ticket) isBefore(other *ticket) bool {

@@ -179,17 +179,19 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 	}
 	// ffmpeg closes its socket right after the body, which cancels the request's context.
 	request = request.WithContext(context.WithoutCancel(request.Context()))
-	err := s.serveFile(writer, request)
-	if err == nil {
-		return
+	if err := s.serveFile(writer, request); err != nil {
+		s.recordRejection(request, err)
+		api.WriteError(writer, err)
 	}
+}
+
+func (s *Service) recordRejection(request *http.Request, err error) {
 	status := http.StatusServiceUnavailable
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
 		status = problem.Status
 	}
 	s.rejections.WithLabelValues(strconv.Itoa(status)).Inc()
 	s.options.Uploads.RecordRejection(request, err)
-	api.WriteError(writer, err)
 }
 
 func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
@@ -317,9 +319,21 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 	if err := source.addTicket(own); err != nil {
 		return err
 	}
-	defer source.removeTicket(own)
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
-	defer buffered.Close()
+	release := func() {
+		buffered.Close()
+		source.removeTicket(own)
+	}
+	defer func() {
+		if detached := own.detached; detached == nil {
+			release()
+		} else {
+			go func() {
+				defer release()
+				detached()
+			}()
+		}
+	}()
 	body, err := s.readBody(writer, request, buffered, maxBytes)
 	if err != nil {
 		return err
@@ -355,6 +369,11 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 	complete, err := newFile(name, ingest.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
 	if err != nil {
 		return err
+	}
+	if r.mustAnswerEarly(request, complete) {
+		own.detached = func() { r.saveDetached(request, complete, own) }
+		writer.WriteHeader(http.StatusAccepted)
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
 	defer cancel()
