@@ -11,3 +11,80 @@ It leaves these questions open, because they need 14 regions, separate failure d
 4. Do etcd and the directory nodes, whose number is fixed, carry 1,200 servers and 60,000 broadcasts with the leases and the event feed? [1,200 idle servers](six-thousand-servers.md) do not start on one machine's share.
 
 The first three use the 40 hosts of 6 cores that carried a tenth of the scale before. The last needs no viewers.
+
+## Every attempt
+
+Measured, one run each with seed 1, over HTTPS with `--interleave-regions`, and with `--coalesce-responses` except for parts. They took 168 core-hours. "Filtered" is `scripts/filter-lab-acks.sh`.
+Busy and stolen cores are means over the hosts, from inside. The load from outside is the median and the busiest host at one instant of the run.
+
+| | Commit | Workload, scale | Hosts x cores | Busy; stolen | From outside | Violations | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | 56604d1 | `full-scale-host-lost`, 0.1, `--warm-up 40s` | 40 x 6 | 2.8; 0.6 | 73%; 84% | 2,494; invalid | Raid p99 483 and 413 |
+| 2 | 56604d1 | `peak-region-lost`, 0.1, `--warm-up 40s`, filtered | 37 x 6 | 3.0; 0.5 | 65%; 94% | 1,120; invalid | Resume p99 6,835; 2.8% of joins refused |
+| 3 | 39a2244 | `fleet-start`, 1 | 68 x 7 | 4.3; 0.9 | 64%; 81% | 32,442; invalid | All 60,000 broadcasts started; key p99 4,512 |
+| 4 | 39a2244 | `fleet-start`, 0.1, filtered | 11 x 7 | 2.4; 1.1 | | 4,458; invalid | One host had 3.2 cores stolen, and collapsed |
+| 5 | 39a2244 | `full-scale-host-lost`, 0.1, filtered | 50 x 7 | 2.2; 1.0 | 49%; 68% | 754; invalid | Raid p99 493 and 614; no join refused |
+| 6 | 39a2244 | `peak-region-lost`, 0.1, filtered | 51 x 7 | 2.2; 1.0 | | 171 | Resume p99 3,485; 0.014% refused |
+| 7 | 39a2244 | `raid-click --parts`, 0.05, filtered | 51 x 7 | 2.7; 1.1 | 58%; 74% | 14,337 | Void: 12 million retransmits |
+| 8 | 39a2244 | `raid-click --parts`, 0.04 | 48 x 7 | 2.4; 1.0 | | 3,897 | Raid p99 1,054; part to viewer p99 1,971 |
+
+No run gave a number two contents or a segment two numbers. Runs 3 and 4 had 355 and 133 fetches without an answer, so they do not show that every segment stayed fetchable.
+Run 4 lacks one host's result. Runs 1, 2 and 5 are invalid because 4, 2 and 1 failures were undecided: the snapshot before a fault lacked their streams.
+
+## The hosts were oversubscribed
+
+The hypervisor took a mean of 0.5 to 1.1 cores from each host, and over 3 from the worst. The violations and the slow joins follow those hosts. In run 1, 2,121 of the 2,494 violations
+were at the servers of the host with the most stolen time, whose viewers left it twice within seconds. In run 5 the background p99 was 694 ms before any event, and the slowest raid joins spent 372 of 677 ms
+on connecting and the handshake, which take 41 ms on an idle host.
+
+Removing the worst hosts did not help: the stolen time moved. After run 3 the worst were five hosts, after run 5 seven others, and after run 7 three more.
+So questions 1 and 3 have no answer from these hosts. No run of `dfa5b9f` was made beside them, which would have separated the hosts' share from any regression.
+A start on such hosts should first run for 30 s, read `stolen` in the progress lines, and give the hosts back if its mean is above about 0.3 cores.
+
+I suspected that the product now sends more packets. It does not: 48 servers with 480 streams and 6,000 viewers on one machine sent 25,319 a second at 61c0118 and 25,502 at 39a2244. Half of them are between nodes.
+
+## Keys were issued too slowly
+
+In runs 1 and 2 thousands of viewers found their streams offline, 10 s after the start of the broadcasts, and run 2 dropped 28 uploads there. The timeouts were at the directory nodes of Tokyo and Singapore.
+A key now needs two reads of six etcd keys and a write. With four batches in flight, that is about 70 keys a second at 300 ms from etcd's leader, by calculation, and the ramp asked for 110.
+
+The lab now reports the durations of key requests and first saves. On one machine, 1,200 starts within 2 s at nine directory nodes, alternating:
+
+| Batches in flight | Key p50, ms | Key p99 | First save p99 |
+|---|---|---|---|
+| 4 | 2,358; 2,219 | 5,760; 5,562 | 3,469; 3,443 |
+| **16** | 1,461; 1,496 | 2,026; 2,019 | 3,587; 3,718 |
+
+Servers keep four, because there are 30 times as many. With 16, run 3 started 60,000 broadcasts at 1,500 a second on 1,247 nodes, which were ready after 10 s. Runs 1 and 2 also had a ramp that was a quarter steeper.
+
+`BenchmarkBroadcastStarts` and `BenchmarkRegionLoss` had crashed since servers need leases. They run again, but 30,000 streams in one process now saturate 20 shared cores, at 61c0118 too.
+Holders then find their partners silent and read their records: 4 million reads at 61c0118, and 5 million now. Neither benchmark has a current figure.
+
+## A region's loss
+
+Between runs 2 and 6, b14dba04 let ordinary joins in during a surge of displaced viewers, and the hosts had 7 cores for 5,900 viewers instead of 6 for 8,100. Those gains were not measured apart.
+
+In run 6 the sampled drops are polls for streams of the lost region, 1 s after the kill. Their 204 was due while the tunnels dropped 5,098 packets, and with the filter a retransmission takes 2.6 s.
+That fits, but no run without the filter confirms it. 257 viewers of the lost region were refused once, and all 47,839 resumed within 4.6 s. Two copies existed again after 40.5 s.
+
+## Parts
+
+The filter is wrong for parts. A streamed response has no request that could carry its acknowledgement, so the server retransmits every part.
+Without the filter a host with 2,200 viewers counted 58,000 packets a second, against 35,000 for 5,200 viewers of whole segments, and a server took 0.77 cores instead of 0.37.
+A viewer of parts also leaves a silent server after 1.4 s instead of 2.9 s, so a host's stall drops more of them.
+
+## What grows with the fleet
+
+From runs 3 and 4, with 18 to 20 servers on each host and one viewer for each stream. Connections are the median of all processes' established connections between nodes, 14 s into the measured period.
+
+| | 120 servers, 9 regions | 1,200 servers, 14 regions | Ratio; target 1.2 |
+|---|---|---|---|
+| A server's cores | 0.12 | 0.14 | 1.17 |
+| Its connections | 192 | 367 | **1.9** |
+| Its memory, MB | 70 | 115 | |
+| A directory node's cores; MB | 0.08; 75 | 0.26; 266 | |
+| An etcd member's cores; MB | 0.40; 175 | 1.03; 1,028 | |
+
+Both runs were overloaded, so the ratio of cores is rough. At 120 servers a server already talks to most others, and each pair has up to four protocols.
+At 1,200 it talks to its gateways in 13 regions, its partners, its streams' voters, the sources of its replicas, and the holders that its window fetches have named in the last 10 minutes.
+None of those grows further with the fleet, but a tenth of the fleet is too small to reach them. Closing idle sessions sooner would lower the count, and cost the first copy its warm connection. That was not tried.

@@ -4,7 +4,7 @@
 # Discards the bare TCP acknowledgements of the lab's public ports, which are 40% of a host's packets. The next
 # request or response carries them. Run it as root on each disposable host of a run, and only on a network that
 # loses no packets: a retransmission then takes 2.6 s. DEVICE must have no link-layer header, like a TUN device.
-# See journal/scale-runs.md.
+# Do not use it with --parts, whose streamed responses have no next request. See journal/scale-runs.md.
 set -euo pipefail
 
 device=${1:?expected DEVICE and SUBNET}
