@@ -34,7 +34,7 @@ Run 4 lacks one host's result. Runs 1, 2 and 5 are invalid because 4, 2 and 1 fa
 ## The hosts were oversubscribed
 
 The hypervisor took a mean of 0.5 to 1.1 cores from each host, and over 3 from the worst. The violations and the slow joins follow those hosts. In run 1, 2,121 of the 2,494 violations
-were at the servers of the host with the most stolen time, whose viewers left it twice within seconds. In run 5 the background p99 was 694 ms before any event, and the slowest raid joins spent 372 of 677 ms
+were at the servers of the host with the most stolen time, which stalled at 83 s and at 191 s. In run 5 the background p99 was 694 ms before any event, and the slowest raid joins spent 372 of 677 ms
 on connecting and the handshake, which take 41 ms on an idle host.
 
 Removing the worst hosts did not help: the stolen time moved. After run 3 the worst were five hosts, after run 5 seven others, and after run 7 three more.

@@ -17,14 +17,16 @@ list_tests() { go test -race -list '^(Test|Fuzz)' "$1" | grep -E '^(Test|Fuzz)';
 # run_commands runs each line of its input on the next free worker. A failure stops no other command.
 run_commands() { xargs -d '\n' -P "$worker_count" -n 1 sh -c; }
 
+# The fault schedules are single-threaded, so they run many more times without the race detector. They use no real time, and yield to the other tests.
+nice -n 19 go test ./internal/streamlog/ownership -timeout 60m -schedules 3000 -mutations &
+schedules_pid=$!
+
 # The tests of streamlog take twice as long as those of any other package, and t.Parallel slows them down.
 mapfile -t packages < <(go list ./... | grep -vE '/(test/e2e|internal/streamlog)$')
 list_tests ./internal/streamlog | format_shards ./internal/streamlog "$worker_count" | run_commands &
 go test -race -timeout 30m "${packages[@]}"
 wait $!
-
-# The fault schedules are single-threaded, so they run many more times without the race detector.
-go test ./internal/streamlog/ownership -timeout 30m -schedules 3000 -mutations
+wait "$schedules_pid"
 
 # The rest depends on real failure detection times, so no CPU-bound test runs beside it.
 go build -o "$run_directory/" ./cmd/bitlark ./test/blackbox
