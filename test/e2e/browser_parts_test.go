@@ -48,7 +48,7 @@ func openClockPlayer(t *testing.T, browser context.Context, pageURL string) brow
 	return player
 }
 
-// The video has B-frames. The last phase abandons a segment, and the numbers jump.
+// The video has B-frames. The restart of both holders abandons a segment.
 func TestWatchPageAndHLSJSPlayPartsThroughFaults(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
@@ -56,9 +56,8 @@ func TestWatchPageAndHLSJSPlayPartsThroughFaults(t *testing.T) {
 	startClockEncoder(t, newIngressStream(t, c, "show").buildURL(c.RTMPURLs[0]), 2*time.Second, "-bf 2")
 	waitForLiveStream(t, c, "show")
 	page := openClockPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
-	players := map[string]browserPlayer{
-		"watch page": page, "hls.js": openClockPlayer(t, browser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8")),
-	}
+	stockURL := serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8")
+	players := map[string]browserPlayer{"watch page": page, "hls.js": openClockPlayer(t, browser, stockURL)}
 	waitForNewFrames(t, "join", players)
 	page.waitForLatency(0, 1) // Whole segments cannot get below 2 s.
 
@@ -71,9 +70,11 @@ func TestWatchPageAndHLSJSPlayPartsThroughFaults(t *testing.T) {
 	c.KillNode(stream.Owner)
 	c.KillNode(stream.Backup)
 	c.RestartNodes(stream.Owner, stream.Backup)
+	requireNoError(t, chromedp.Cancel(players["hls.js"].ctx)) // It stops once each of its four servers has failed or refused.
+	delete(players, "hls.js")
 	waitForNewFrames(t, "restart of both holders", players)
+	waitForNewFrames(t, "join after the restart", map[string]browserPlayer{"hls.js": openClockPlayer(t, browser, stockURL)})
 
-	delete(players, "hls.js") // It needs 30 s to leave a server that hangs.
 	c.SignalNode(page.waitForLatency(0, 60), syscall.SIGSTOP)
 	waitForNewFrames(t, "pause", players)
 	if count := page.getReloadCount(); count != 0 {

@@ -49,7 +49,7 @@ func BenchmarkIngestLoad(b *testing.B) {
 
 // BenchmarkIngestParts is BenchmarkIngestLoad with 100 streams, whose segments are whole or have 4, 8 or 10 parts.
 func BenchmarkIngestParts(b *testing.B) {
-	for _, partCount := range []int{0, 4, 8, 10} {
+	for _, partCount := range []int{0, 4, 5, 8, 10} {
 		b.Run(fmt.Sprintf("parts=%d", partCount), func(b *testing.B) {
 			for b.Loop() {
 				measureIngestLoad(b, 100, partCount, segment.Renditions{})

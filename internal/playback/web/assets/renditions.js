@@ -13,6 +13,9 @@ const PROBE_DELAY_MS = 10_000;
 /** After a rise that fails within PROBATION_MS, that rendition waits for this time. Each further failure doubles it. */
 const MIN_PROBE_BACKOFF_MS = 15_000;
 const MAX_PROBE_BACKOFF_MS = 60_000;
+/** A rate at which the link was full rules out probes above it for this long, unless bursts exceed it by CHANGE_FACTOR. */
+const SATURATION_MEMORY_MS = 120_000;
+const CHANGE_FACTOR = 1.25;
 const PROBATION_MS = 15_000;
 /** For this long, the page reports a slow link, and avoids a rendition that has stopped. */
 const MEMORY_MS = 10_000;
@@ -37,6 +40,7 @@ export class RenditionSelector {
   #risenAt = -Infinity;
   /** @type {Map<string, {at: number, delayMs: number}>} The latest failed rise to each rendition. */
   #backoffs = new Map();
+  #saturation = { at: -Infinity, rate: 0 };
   #slowAt = -Infinity;
   /** @type {Map<string, number>} When the server last refused each rendition. */
   #missingTimes = new Map();
@@ -109,6 +113,7 @@ export class RenditionSelector {
       this.#replacement = lower.name;
       const previousDelayMs = this.#isOnProbation() ? this.#backoffs.get(this.current)?.delayMs ?? 0 : 0;
       this.#backoffs.set(this.current, { at: now, delayMs: Math.min(Math.max(2 * previousDelayMs, MIN_PROBE_BACKOFF_MS), MAX_PROBE_BACKOFF_MS) });
+      this.#saturation = { at: now, rate: linkRate };
       this.#risenAt = -Infinity;
       this.#link.restartBusyTime();
     }
@@ -135,9 +140,11 @@ export class RenditionSelector {
 
   /** @param {Rendition} higher */
   #mayRise({ name, bitrate }) {
-    const [now, backoff, seemsToFit] = [performance.now(), this.#backoffs.get(name), bitrate < this.#link.estimateCapacity() * USABLE_SHARE];
+    const [now, backoff, capacity, { at, rate }] = [performance.now(), this.#backoffs.get(name), this.#link.estimateCapacity(), this.#saturation];
+    const seemsToFit = bitrate < capacity * USABLE_SHARE;
+    const mayFit = bitrate < rate || capacity > rate * CHANGE_FACTOR || now - at > SATURATION_MEMORY_MS;
     const isBackingOff = backoff && now - backoff.at < (seemsToFit ? MIN_PROBE_BACKOFF_MS : backoff.delayMs);
-    return !isBackingOff && (seemsToFit || now - this.#changedAt > PROBE_DELAY_MS);
+    return !isBackingOff && (seemsToFit || mayFit && now - this.#changedAt > PROBE_DELAY_MS);
   }
 
   #isOnProbation() {
