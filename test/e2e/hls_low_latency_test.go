@@ -7,6 +7,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -62,4 +63,20 @@ func TestPlayersPlayLowLatencyHLS(t *testing.T) {
 	stopEncoder()
 	startClockEncoder(t, target, *latencyKeyframeInterval)
 	checkPhase("new broadcast")
+}
+
+func TestVideoJSJoinsLowLatencyHLSWithLongSegments(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, Ingress: true})
+	startClockEncoder(t, newIngressStream(t, c, "show").buildURL(c.RTMPURLs[0]), 4*time.Second)
+	waitForLiveStream(t, c, "show")
+	player := openBrowserPlayer(t, browser, serveLibraryPlayer(t, "video.js", c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8"))
+	runInWindow(player.browserWindow, chromedp.Poll[bool](`((video) => Boolean(video.error) || video.getVideoPlaybackQuality().totalVideoFrames > 30)(document.querySelector("video"))`))
+	message := runInWindow(player.browserWindow, chromedp.Evaluate[string](`document.querySelector("video").error?.message ?? ""`))
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if message != "" {
+			t.Errorf("the video has the error %q, expected none", message)
+		}
+	})
 }

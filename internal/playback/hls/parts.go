@@ -17,8 +17,9 @@ import (
 const (
 	// queryPartTarget marks a session whose playlists have parts, and carries their least PART-TARGET in milliseconds.
 	queryPartTarget = "part_target"
-	// holdBackPartCount is the distance from the live edge that the draft recommends, in part targets.
-	holdBackPartCount = 3
+	// holdBackPartCount is the distance from the live edge in part targets. The draft recommends at least 3. video.js starts this far before
+	// the end of the newest whole segment, and fails beyond its second part. For a segment of 2 s, 3 default parts are too few.
+	holdBackPartCount = 3.4
 	// partListTargetDurations is the age up to which a playlist lists a segment's parts.
 	partListTargetDurations = 3
 )

@@ -63,7 +63,7 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 		version, listed.targetDuration/time.Second, first.GetMediaSequence(), discontinuitySequence)
 	if parts.target != 0 {
 		playlist = fmt.Appendf(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
-			(holdBackPartCount * parts.target).Seconds(), parts.target.Seconds())
+			holdBackPartCount*parts.target.Seconds(), parts.target.Seconds())
 	} else if playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%d\n", -2*listed.targetDuration/time.Second); canBlockReload {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}

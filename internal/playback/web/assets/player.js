@@ -16,7 +16,7 @@ const TICK_INTERVAL_MS = 100;
 const OFFLINE_RETRY_MS = 3_000;
 /** A smaller step back is a correction by the decoder, and no seek by the viewer. */
 const SEEK_TOLERANCE_SECONDS = 1;
-/** A viewer that is less far behind stays at the live endpoint until a request fails. The window would stall it, because that has only whole segments. */
+/** A viewer that is less far behind stays at the live endpoint until a request fails or the broadcast ends. The window would stall it, because that has only whole segments. */
 const WINDOW_THRESHOLD_SECONDS = 8;
 /** After a longer pause between arrivals, the broadcaster is silent instead of ahead. */
 const MAX_EXTRAPOLATION_SECONDS = 2;
@@ -295,7 +295,7 @@ export class Player {
     if (isPlaying && this.#isStalled()) {
       this.renditions.recordStall();
     }
-    const needsWindow = pipeline.getForwardSeconds() > WINDOW_THRESHOLD_SECONDS || this.session.problem !== "";
+    const needsWindow = pipeline.getForwardSeconds() > WINDOW_THRESHOLD_SECONDS || this.session.problem !== "" || source.hasEnded();
     if (!this.isLive && source instanceof LiveSource && pipeline.hasStarted && needsWindow) {
       this.#runSource(new WindowSource(this.session, pipeline, this.renditions));
     } else if (isPlaying && source instanceof WindowSource && source.hasExpired) {
