@@ -44,7 +44,24 @@ so with renditions it now decides by the closing position. Three of the first 1,
 
 The first two tests of expiry passed without the rule that keeps a pending number's entries, because the listing rule and the 15 s of extra retention hid it. The third fails without it.
 
+The schedules ran with renditions for the seeds 1 to 15,000, and the model for 975,134 states at eight steps, both before the fix of the skipped indexes. Neither found a fault in the code.
+
 ## Cost
+
+`BenchmarkIngestParts` and `BenchmarkIngestRenditions`: two servers and the load on six quiet cores. Each server writes 100 streams of 6 Mbit/s in all, in parts of 500 ms.
+Measured, three runs each. The first two rows alternated, on the commit that added renditions to the log and on its parent.
+
+| Renditions | Cores | Writes a second | Syncs a second | Upload to 201, p50 | p99 |
+|---|---|---|---|---|---|
+| None, before | 0.43 to 0.46 | 286 | 261 to 262 | 8.5 to 9.0 ms | 37 to 39 ms |
+| None, after | 0.45 to 0.46 | 286 | 258 to 263 | 9.2 to 9.4 ms | 37 to 39 ms |
+| 3 | 0.71 to 0.78 | 567 to 568 | 435 to 440 | 11.1 to 12.1 ms | 40 to 43 ms |
+| 8 | 0.85 to 0.90 | 573 to 574 | 446 to 453 | 12.9 to 13.0 ms | 42 to 49 ms |
+
+The median without renditions was 0.2 to 0.7 ms higher in each pair. No cause was found, and the order of the pairs was not reversed.
+The benchmark's renditions arrive together, so the first starts an entry and all others share the next. Renditions that arrive apart need one entry each.
+
+In a profile of a repair in virtual time, parsing the list of each entry was a quarter of the time under the node's lock. A cache lowered that time from 1.98 to 1.59 s, in one run each.
 
 `TestEightRenditionsKeepUpWithADistantBackup`, in virtual time with parts of 250 ms that never arrive together. One rendition has 70 and 70 ms, and 600 and 800 ms.
 
