@@ -156,6 +156,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [viewer-deadlines](viewer-deadlines.md): Resuming before the deadline
 - [viewer-retry-policy](viewer-retry-policy.md): One retry policy for the viewer
 - [watch-page](watch-page.md): The watch page's first frame, raids and position
+- [watch-page-latency](watch-page-latency.md): The watch page's player, its buffer, and the duration of a part
 
 ## Bugs
 
