@@ -58,6 +58,19 @@ In `peak-region-lost` at scale 0.25, with and without relays, the resume p99 is 
 
 Equal limits on all pairs fill the short links first, so they take back most of the relays' gain. Relaying through a region that has no viewer was not needed at 20 Gbit/s, and is not built.
 
+### Why limits keep the ratio above 1.15
+
+Every copy and save crosses one link between regions, and only 28 directed links lie inside a continent. At scale 0.25 all links carry 409 Gbit/s, of which 25 are saves between continents, and those 28 have 210 Gbit/s.
+A ratio of 1.15 therefore needs all 28 to be 87% full on average, including those between small regions. They are 77% full. I tried to fill them further, at that scale:
+
+| A copy enters a link up to; leaves above | Between continents, over the bound | Busiest link | A save's wait, p99, ms |
+|---|---|---|---|
+| **80%; 90%** | 1.27 | 90% | 23 |
+| 88%; 95% | 1.23 | 95% | 32 |
+| 95%; 99% | 1.20 | 99% | 46 |
+
+Links that are 99% full leave nothing for repair and first copies, which the simulator does not charge, and still miss the target. So the thresholds stay.
+
 ### Undeclared congestion
 
 The signal is one bit in the replica's report, so it causes no report while it is constant. The first rule was too slow: in the simulator all segments start at once, at twice a link's capacity. It left one late delivery at
