@@ -155,8 +155,8 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [upload-progress](upload-progress.md): When the publisher gives an upload up
 - [viewer-deadlines](viewer-deadlines.md): Resuming before the deadline
 - [viewer-retry-policy](viewer-retry-policy.md): One retry policy for the viewer
+- [watch-page-latency](watch-page-latency.md): The watch page's latency
 - [watch-page](watch-page.md): The watch page's first frame, raids and position
-- [watch-page-latency](watch-page-latency.md): The watch page's player, its buffer, and the duration of a part
 
 ## Bugs
 
