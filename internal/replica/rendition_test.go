@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
 	"testing"
 	"time"
@@ -82,4 +83,25 @@ func TestNewBroadcastSupersedesTheReplicaOfARenditionThatItLacks(t *testing.T) {
 		assertEqual(t, "body after its return", string(low.GetSnapshot().GetNewest().Body), "low")
 		assertEqual(t, "number after its return", low.GetSnapshot().GetNewest().Number, 6)
 	})
+}
+
+// expiredWindow is the Window of a rendition that has lost every number.
+type expiredWindow struct{}
+
+func (expiredWindow) ReadSegment(context.Context, string, uint64) (*segment.Segment, error) {
+	return nil, segment.ErrExpired
+}
+
+func TestAbandonedSubstituteIsAGap(t *testing.T) {
+	r := newReplica(&Hub{options: Options{Window: expiredWindow{}}, lifetime: t.Context()}, testStream)
+	renditions, _ := segment.NewRenditions([]segment.Rendition{{Name: "high", BitrateBps: 2}, {Name: "low", BitrateBps: 1}})
+	saved := makeSegment(2, 1)
+	saved.Renditions = renditions
+	selected, err := r.SelectRendition(t.Context(), "low", &Snapshot{Segments: []*segment.Segment{saved}}, time.Now().Add(time.Minute))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if gap := selected.GetNewest(); !gap.IsGap || gap.Number != 2 || gap.Body != nil || gap.GetRenditionName() != "low" {
+		t.Errorf("the substitute is %+v, expected a gap of rendition low at number 2", gap)
+	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,7 +26,7 @@ func (r *Replica) FetchRendition(ctx context.Context, selector string, number ui
 	if err != nil || fetched.IsSelectedBy(selector) {
 		return fetched, err
 	}
-	return r.readSubstitute(ctx, substituteKey{selector, number})
+	return r.readSubstitute(ctx, selector, fetched)
 }
 
 // SelectRendition returns snapshot, which is one of r, as a reader with selector sees it. It blocks, until deadline, only if that needs a substitute.
@@ -47,7 +48,7 @@ func (r *Replica) SelectRendition(ctx context.Context, selector string, snapshot
 	for index, retained := range snapshot.Segments {
 		if isOther(retained) {
 			var err error
-			if selected.Segments[index], err = r.readSubstitute(ctx, substituteKey{selector, retained.Number}); err != nil {
+			if selected.Segments[index], err = r.readSubstitute(ctx, selector, retained); err != nil {
 				return nil, err
 			}
 		}
@@ -56,7 +57,8 @@ func (r *Replica) SelectRendition(ctx context.Context, selector string, snapshot
 }
 
 // readSubstitute takes the lock itself. Concurrent calls share one read, whose result stays as long as the segment that it replaces.
-func (r *Replica) readSubstitute(ctx context.Context, key substituteKey) (*segment.Segment, error) {
+func (r *Replica) readSubstitute(ctx context.Context, selector string, replaced *segment.Segment) (*segment.Segment, error) {
+	key := substituteKey{selector, replaced.Number}
 	var kept *segment.Segment
 	if r.applyUpdate(func(r *Replica) { kept = r.substitutes[key] }); kept != nil {
 		return kept, nil
@@ -65,6 +67,9 @@ func (r *Replica) readSubstitute(ctx context.Context, key substituteKey) (*segme
 		ctx, cancel := context.WithTimeout(r.hub.lifetime, fetchTimeout)
 		defer cancel()
 		read, err := r.hub.options.Window.ReadSegment(ctx, cluster.FormatReplicaKey(r.stream, key.selector), key.number)
+		if errors.Is(err, segment.ErrExpired) { // A restart of both holders has abandoned the number in that rendition.
+			read, err = newGap(selector, replaced), nil
+		}
 		if err == nil {
 			r.applyUpdate(func(r *Replica) {
 				if r.substitutes == nil {
@@ -81,6 +86,14 @@ func (r *Replica) readSubstitute(ctx context.Context, key substituteKey) (*segme
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// newGap returns the gap that the rendition of selector has in place of replaced.
+func newGap(selector string, replaced *segment.Segment) *segment.Segment {
+	gap := &segment.Segment{Info: replaced.Info, SavedAt: replaced.SavedAt}
+	gap.IsGap, gap.Size, gap.PartCount, gap.Digest, gap.Checksum = true, 0, 0, segment.Digest{}, 0
+	gap.RenditionIndex, _ = gap.Renditions.FindIndex(selector)
+	return gap
 }
 
 func (r *Replica) expireSubstitutes() {

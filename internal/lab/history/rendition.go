@@ -31,7 +31,7 @@ func getRequestedRendition(request *http.Request) string {
 	if rendition, _, found := strings.Cut(path[strings.LastIndexByte(path, '/')+1:], "~"); found {
 		return rendition
 	}
-	_, value, _ := strings.Cut(request.URL.RawQuery, api.QueryRendition+"=")
+	_, value, _ := strings.Cut("&"+request.URL.RawQuery, "&"+api.QueryRendition+"=")
 	value, _, _ = strings.Cut(value, "&")
 	return value
 }

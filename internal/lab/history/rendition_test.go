@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 )
 
@@ -34,4 +35,15 @@ func TestEachRenditionIsCheckedAcrossSwitches(t *testing.T) {
 		{"repeat at a switch", watch(3, first, deliver(1, low, low)), expectOne(ClauseNotIncreasing)},
 		{"silence after a switch", watch(14, first, deliver(2, low, low)), expectOne(ClauseLate)},
 	})
+}
+
+func TestRequestNamesItsRendition(t *testing.T) {
+	for target, expected := range map[string]string{
+		"/v1/streams/a/live?after_rendition=x&rendition=low": "a/low", "/v1/streams/a/live?rendition=low&after=1": "a/low",
+		"/v1/streams/a/live?after_rendition=low": "a", "/v1/streams/a/live?rendition=source": "a", "/hls/a/s/t/1/r/low~7.ts": "a/low",
+	} {
+		if actual, _ := parseRequest(httptest.NewRequest(http.MethodGet, target, nil)); actual.Stream != expected {
+			t.Errorf("stream of %s = %q, expected %q", target, actual.Stream, expected)
+		}
+	}
 }
