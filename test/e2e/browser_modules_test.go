@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/playback/web"
 )
@@ -76,5 +77,17 @@ func TestWatchPageCutsMPEGTSOnlyBetweenFrames(t *testing.T) {
 	}
 	if cutCount < 45 {
 		t.Errorf("50 video frames have %d cuts, expected at least 45", cutCount)
+	}
+}
+
+func TestWatchPageReadsTheSegmentNumbersOfEveryRendition(t *testing.T) {
+	t.Parallel()
+	playlist := "#EXTM3U\n"
+	for index, rendition := range []string{"", "180p", "audio"} {
+		playlist += "#EXTINF:2.000,\n" + api.JoinSessionFile(rendition, fmt.Sprint(7+index, ".ts")) + "\n"
+	}
+	script := fmt.Sprintf(`import("/assets/playlist.js").then(({ parseSegments }) => parseSegments(%q).map(({ number }) => number).join())`, playlist)
+	if actual := runInWindow(openModulePage(t), chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise)); actual != "7,8,9" {
+		t.Errorf("segment numbers of %q = %s, expected 7,8,9", playlist, actual)
 	}
 }

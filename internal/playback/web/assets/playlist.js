@@ -19,7 +19,7 @@ export function parseVariants(playlist) {
 }
 
 /**
- * A media sequence number can differ from the segment number, which is in the file name.
+ * A media sequence number can differ from the segment number, which follows any rendition in the file name.
  * @param {string} playlist
  * @returns {ListedSegment[]}
  */
@@ -29,7 +29,7 @@ export function parseSegments(playlist) {
     const seconds = Number(tags.match(/^#EXTINF:(.+),/m)?.[1]);
     mapUri = tags.match(/^#EXT-X-MAP:URI="(.+)"/m)?.[1] ?? mapUri;
     return {
-      number: parseInt(uri), seconds, uri, mapUri, isDiscontinuous: /^#EXT-X-DISCONTINUITY$/m.test(tags), isGap: /^#EXT-X-GAP$/m.test(tags),
+      number: parseInt(uri.slice(uri.indexOf("~") + 1)), seconds, uri, mapUri, isDiscontinuous: /^#EXT-X-DISCONTINUITY$/m.test(tags), isGap: /^#EXT-X-GAP$/m.test(tags),
     };
   }).filter(({ seconds }) => seconds >= 0);
 }
