@@ -1,6 +1,3 @@
-// Package baseline has our implementations of the routing algorithms of five kinds of existing systems, for
-// comparison in the lab, and the registry that selects a policy by name. In each a replica
-// appears because a viewer reached a server that lacked it; none plans replica counts.
 package baseline
 
 import (

@@ -1,8 +1,3 @@
-// Package linksim emulates wide-area links in user space, over real TCP sockets.
-//
-// Each process has one Emulator, which holds the bytes that the process writes until their
-// computed arrival time. Processes share no clock and no state. docs/lab/link-model.md describes the
-// model and its limits.
 package linksim
 
 import (

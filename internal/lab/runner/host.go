@@ -1,5 +1,3 @@
-// Package runner runs one host's share of a workload on real processes: its nodes, its load
-// workers and its faults. A run on one machine is a run with one host.
 package runner
 
 import (

@@ -48,7 +48,7 @@ func (h *host) sumSamples(to time.Time) *progress {
 	return p
 }
 
-// formatLine omits each list of failures that is empty. docs/lab/lab.md describes the fields.
+// formatLine omits each list of failures that is empty. The package comment describes the fields.
 func (p *progress) formatLine() string {
 	seconds, rates := progressInterval.Seconds(), p.hostRates
 	line := fmt.Sprintf("%d viewers, %d joining; %.0f deliveries/s, %.0f uploads/s, %d retries; %d replicas; raid %d on %d; busiest %.0f%%; ",

@@ -1,9 +1,3 @@
-// Package simulator runs a workload in virtual time on the product's placement, admission, segment
-// choice, egress and retry code, with the link model of linksim. docs/lab/simulator.md lists what it models.
-//
-// Each region has its own calendar, random source and measurements, and the regions run in
-// parallel between barriers. State that several regions read changes only at a barrier, so a
-// result depends on the seed alone.
 package simulator
 
 import (

@@ -1,6 +1,5 @@
 //go:build unix
 
-// Package faults injects a seeded sequence of faults into a local cluster.
 package faults
 
 import (

@@ -1,5 +1,3 @@
-// Package traffic runs broadcasters, viewers, HLS players and window fetches, and records their exchanges.
-// Half are stock clients, written from the API documentation; the others use the client package.
 package traffic
 
 import (

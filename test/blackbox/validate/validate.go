@@ -1,4 +1,3 @@
-// Package validate checks a recorded history against Bitlark's promises, fault targets and API contract.
 package validate
 
 import (

@@ -1,4 +1,3 @@
-// Package fault applies the fault events of a workload to the nodes of one host.
 package fault
 
 import (

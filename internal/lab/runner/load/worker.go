@@ -1,5 +1,3 @@
-// Package load is the load worker of the lab: a process that runs its share of the broadcasters,
-// viewers, lookups and window fetches open-loop, and records what they send and receive.
 package load
 
 import (

@@ -7,7 +7,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/report"
 )
 
-// JoinStage is a part of a join's time. docs/lab/lab.md describes each.
+// JoinStage is a part of a join's time. The package comment describes each.
 type JoinStage int
 
 // Join stages.

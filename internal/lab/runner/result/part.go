@@ -1,5 +1,3 @@
-// Package result holds the mergeable results of the workers and hosts of a lab run, and turns
-// their sum into the report.
 package result
 
 import (
