@@ -31,4 +31,23 @@
 // the version in etcd, and awaiting the same confirmation. A live request may be held for timeouts.HeaderDeadline after
 // its check. A takedown leaves it no segment, but a change that leaves the broadcast running must also wait that long,
 // as that of Policy.Access does.
+//
+// # Renewal
+//
+// Every 1.5 s a server reads the policy's version in etcd. A fenced etcd counts once every former server has reported
+// or is removed. After 3 s without etcd, a holder asks its lease group twice a second, and needs a majority that
+// includes itself. Only holders open connections for leases, and only to their voters.
+//
+// # Confirmation
+//
+// A directory node sends a committed change to the holders, directly and through each other. After 0.4 s it also asks
+// the voters. docs/design/access.md lists the evidence that it needs.
+//
+//   - The record keeps the group of a former holder until its segments expire, because it may be partitioned together
+//     with its voters.
+//   - Each record has the stream's takedown and access, for a group whose members have all missed them.
+//   - The call for a private stream then waits 2.5 s, for which a server may hold a live request.
+//   - A receipt of a restarted server counts, except in one failure domain, whose new processes may be duplicates.
+//   - unconfirmed-takedowns/ in etcd names the servers until they have confirmed, so that a repeated call asks the
+//     same ones.
 package access

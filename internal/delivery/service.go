@@ -1,4 +1,3 @@
-// Package delivery admits viewers and sends them live segments. docs/design/delivery.md describes it.
 package delivery
 
 import (

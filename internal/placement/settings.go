@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Settings are the parameters of the policy that NewPolicy returns. docs/design/placement.md explains
+// Settings are the parameters of the policy that NewPolicy returns. The package comment explains
 // them, and journal/placement-policy.md has the measurements behind the defaults.
 type Settings struct {
 	// ViewersPerReplica is the audience in one region that justifies one more replica.

@@ -18,4 +18,39 @@
 //   - A backup is read only within PhaseNormal of one generation (backup.go).
 //   - The number floor of a generation is above every segment number and epoch of all earlier ones.
 //   - Members of etcd that have different histories take no restore (divergence.go).
+//
+// # Detection
+//
+// Each write also modifies a key that belongs to the writing process. That process and revision are a checkpoint.
+// Every node reads the newest one at least every 2 s. A server keeps it in etcd-position.json, and stores its record's
+// checkpoint with every segment.
+//
+// Every access to records and keys requires the node's checkpoint, revision and generation. A node that finds them
+// missing overwrites the generation with a fence. No node uses a result until its connection has answered for 1 s, so
+// one node with evidence that reaches etcd in that time protects all. Only bitlark etcd init and a restore create a
+// generation.
+//
+// # Reports and the merge
+//
+// Former servers are those that etcd, the backup or any node's roster names. A server keeps its roster and its last
+// 1,024 ended broadcasts in retained-history.json. It reports after it has written back its roster, records, windows,
+// keys, takedowns and ends.
+//
+// A report counts for one round. A restore request or a cold start of etcd begins another, because a fence returns
+// with its volume, and a different volume may have run meanwhile. A server that starts in a fence is recovering. It
+// serves once no server is missing, or after the restore if one is requested.
+//
+// The merge keeps each stream's highest epoch, unless etcd, the backup or a takedown shows that its window is gone. A
+// record is on its holders' disks before the first segment of its epoch, and before a client is told of an end. A
+// broadcast whose record was last current over 315 s ago, by the wall clock, returns as ended.
+//
+// # Cold starts
+//
+// An embedded member that starts with data and finds no running quorum cannot tell whether that data is an old copy.
+// Before it serves, it stores the time in microseconds as the cold-start floor. An epoch without a seal begins above
+// it: that of a new or retired stream, of restarted holders, or of a jump. Running pairs keep their numbers, and a new
+// cluster starts at 1. The epoch and numbers of a takedown, and the order of a key, also continue above it, so they
+// outrank a lost history at a later restore. With an external etcd the nodes raise the floor, also after a mere
+// election. At each new connection they read the expiry of a lease that nobody renews, which each new leader
+// postpones.
 package recovery

@@ -1,9 +1,3 @@
-// Package replica copies live streams between servers and proves that each copy is fresh.
-// docs/design/replication.md describes the protocol.
-//
-// Each rendition has its own replica. Except for takedowns, leases and WithdrawOrigin, a stream is named by a replica key (cluster.FormatReplicaKey).
-//
-// Lock order: Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
 package replica
 
 import (

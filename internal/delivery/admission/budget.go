@@ -1,5 +1,3 @@
-// Package admission decides whether a server has egress capacity for a viewer. It performs no
-// I/O and reads no clock.
 package admission
 
 import "bitlark.example/bitlark/internal/placement"

@@ -1,5 +1,3 @@
-// Package egress decides when each transfer of a server starts. It paces starts slightly below
-// the link capacity, so that transfers queue here, by priority, and not in the network.
 package egress
 
 import (

@@ -1,5 +1,3 @@
-// Package selection chooses a viewer's next segment. It performs no I/O and reads no clock, so
-// servers and the simulator run the same rules. docs/design/delivery.md states them.
 package selection
 
 import (

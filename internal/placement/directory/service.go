@@ -1,6 +1,3 @@
-// Package directory is the service of a directory node. It feeds a placement.Policy with the
-// reports of its region's servers and the summaries of other regions, redirects viewers, forwards
-// uploads, and serves the admin API. All of its state is soft. docs/design/placement.md describes it.
 package directory
 
 import (

@@ -55,6 +55,103 @@
 //	interimCopy        fetches such a window
 //	recordAccess       reads and swaps the record
 //
-// The tests check the invariants in seeded fault schedules, in exhaustive models, and with each safety rule
-// removed from the source. docs/design/ingest.md has the timings and the commands.
+// # Entries
+//
+// An entry is one save: a whole segment, or consecutive parts of one, for each rendition. Entries have consecutive
+// positions, and no number exceeds its position. The ceiling is one to two days ahead.
+//
+// Any server forwards an upload to the owner, or becomes the owner of a stream without holders. Before its 201 the
+// owner syncs a receipt, which shows after a restart that the entry is saved. The backup is one of the owner's six
+// partners in the three regions with the cheapest links (package backbone), or else any other server. In a cluster of
+// one failure domain, saves wait when another domain starts, until the backup has moved there.
+//
+// A part waits for its predecessor. The next entry takes all waiting parts of the segment, so saves keep up with a
+// distant backup. A segment is open until an entry closes it with the digest. Each entry carries the hash state, so a
+// new owner needs no earlier part. A takeover continues it. A later index, the broadcast's end or 90 s without a part
+// close it with the saved parts, and the next segment has a discontinuity. A restart or jump abandons
+// (docs/reference/parts.md) it: viewers may have parts that no surviving disk shows, so closing it could give it two
+// contents.
+//
+// An entry has at most one section of each rendition: a whole segment, consecutive parts, an early close, or a gap
+// (docs/reference/renditions.md). Its sections may have different numbers, so no rendition waits for another. The
+// first rendition that begins a number decides its discontinuity and date, and the number is pending until all have
+// closed it. Each entry also has the newest state of every rendition and of the pending numbers. So the tail alone
+// lets a new owner continue, and a pending number ends like an open segment.
+//
+// A reader selects a rendition by name. A broadcast that lacks the name gives its default, so every name has every
+// number. A number expires with its last section, and a read reads whole entries.
+//
+// # Takeover
+//
+// Either holder can start the next epoch. timing.go has the timeouts.
+//
+//  1. Prepare. Read the record, and find two servers that answer. Working holders keep their roles.
+//  2. Seal. A save needs both holders, so one seal stops the pair. No clock is involved.
+//  3. Copy the entry in flight to both new holders.
+//  4. Swap the record. One of several competing takeovers wins, and exposes that entry.
+//
+// The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces a silent partner only
+// after that partner's 10 s lease. After a failed write, it refuses streams for 5 to 60 s.
+//
+// # Voters
+//
+// Any request for a stream without a running holder, or a scan after a change of membership, starts a recovery.
+//
+//   - Members: Up to six other servers, one for each failure domain. At least half are outside the holders' regions and
+//     domains, if two domains run there.
+//   - Quorum for a jump: Half of the voters, and at least two. A vote is final, and comes 10 s after that voter's
+//     start and its last vote for the pair.
+//   - Quorum for the pair: One more than the rest: 4 of 6, 3 of 4 or 5, 2 of 3, 1 of 2. With fewer than two voters,
+//     none.
+//   - Restarted voters: Vote only for a jump. One such vote is discounted, as it may be a duplicate's.
+//   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A jump needs both
+//     sets until the backup knows the new one.
+//
+// # Unresolved ranges
+//
+// The positions that a jump skips are an unresolved range, and the former holders are its witnesses. Each witness's
+// newest entry starts a resolve epoch, which closes the range up to it. One disk may be rolled back, so only the
+// second answer shows that the rest is unused. Two empty disks show nothing, nor does a disk with a failed write.
+//
+// A range is resolved after both answers, or after 315 s. Requests get these responses:
+//
+//   - A retry of a reported upload, or of the last assigned one, gets 200 within the window.
+//   - Any other upload of that broadcast gets 503 broadcast-interrupted, and 409 broadcast-ended once the range is
+//     resolved. Bitlark's publishers start a new broadcast.
+//   - A fetch of an unreported number gets 503, and then 410.
+//   - A join gets 503 until a new broadcast has a whole segment. Once the range is resolved it is served, or gets 404
+//     if the range has expired.
+//
+// # Freshness proofs
+//
+// A holder tells replicas that its newest segment and part were the newest anywhere at time T if its partner has
+// answered a ping sent at T and neither has sealed, or if a read of the record that began at T shows the same epoch.
+// The second keeps viewers served during a slow takeover.
+//
+// # The window
+//
+//   - Retention is 315 s on the monotonic clock, from a segment's last entry. A retry (up to twice the time), a
+//     restart and a resolution start it again. A backup follows its owner.
+//   - A listed segment stays until 10 s after the save that removes it from HLS playlists (docs/play/hls.md), or until
+//     the newest segment expires.
+//   - Reads ask the nearer holder, after 400 ms the other, then former holders, and answer within 2.5 s. A fetch whose
+//     body is later gets a 307 to a holder. A 404 needs proof from both holders or a current record.
+//   - Repair fetches the entries that a holder lacks or cannot read from its partner or a former holder, newest first,
+//     with a reserved share of the link.
+//   - An interim copy replaces the repair if no epoch has replaced a lost holder for 15 s, as without etcd. Another
+//     server fetches the saved entries, and readers find it by windows/.
+//   - A drain ends once both holders of every stream list every entry of this server, and it has reported as a
+//     witness.
+//
+// A segment that expired in the last 0.5 s before both holders crashed can answer 503 instead of 410 for 315 s.
+//
+// # Tests
+//
+// The tests check the invariants in seeded fault schedules, in exhaustive models, and with each safety rule removed
+// from the source:
+//
+//	go test ./internal/streamlog/ownership -schedules 3000 -timeout 30m             # seeded fault schedules; a failure prints its -seed
+//	go test ./internal/streamlog/ownership -run Detects -mutations -timeout 30m     # removes each safety rule, and expects a violation
+//	go test ./internal/streamlog/ownership -run Model -model-restarts 2 -model-steps 8   # every state of the takeover, the voters, parts and renditions
+//	go test ./test/e2e -run 'WindowSurvives|MetadataStore|InsideASegment' -ingest-full-length -timeout 20m
 package ownership

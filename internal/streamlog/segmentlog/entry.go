@@ -1,5 +1,3 @@
-// Package segmentlog stores segments durably in append-only files that all streams share.
-// docs/design/storage.md describes the format and the recovery rules.
 package segmentlog
 
 import "errors"

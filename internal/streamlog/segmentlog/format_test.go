@@ -13,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
 )
 
-// The golden file was encoded from the table in docs/design/storage.md, independently of this package.
+// The golden file was encoded from the table in doc.go, independently of this package.
 // It never changes: a new format gets a new version and a new file.
 const (
 	goldenFileName = "0000000000000001-0123456789abcdef.v1.log"

@@ -1,8 +1,3 @@
-// Package httpserver runs the HTTP/1.1 servers of a node. It admits TLS handshakes, answers simple
-// requests on shared workers, and passes any other connection to net/http.
-//
-// Unlike net/http it reuses a Request and its Header once the handler has returned, and a request's
-// context may last as long as its connection.
 package httpserver
 
 import (

@@ -1,0 +1,25 @@
+// Package admission decides whether a server has egress capacity for a viewer. It performs no
+// I/O and reads no clock.
+//
+// docs/design/capacity.md has the limits for new and displaced viewers.
+//
+// # Capacity that is kept for displaced viewers
+//
+// Each item names displaced viewers, and then the capacity that a server keeps from new viewers for them:
+//
+//   - Their server has been silent for 0.7 s: For 3 s, an equal share of their rate on each other server of the
+//     region.
+//   - This server had them before its restart: Their rate, until they return or for 30 s. It comes from
+//     restart-reserve.json, or with an empty disk from a directory node.
+//   - Their slots have expired here, but not their tokens: Their rate for those 20 s, unless it is at most 4% of the
+//     link.
+//   - Several have just been admitted: Three times their rate, which decays in 1.5 s. Recent new viewers may still
+//     have 1% of the link.
+//   - One has not fitted: All, for 3 s.
+//   - One has asked in the last minute, and reservations are above 95%: All, until 3 s after they fall below.
+//
+// A directory node that finds no capacity for a displaced viewer starts an admission hold of 3 s for that viewer's
+// region, which each retry extends. So does the refusal of a server whose region is mostly full. The hold reaches the
+// directory nodes of the 16 nearest regions and their servers, and the refusal waits 250 ms for that. It cannot cross
+// a complete partition. The journal (journal/displaced-priority.md) has the reasons.
+package admission
