@@ -132,6 +132,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [server-mix](server-mix.md): One server with real bytes
 - [serving-leases](serving-leases.md): Serving needs a lease, and a revocation needs evidence
 - [shared-standbys](shared-standbys.md): Standbys that can take a whole region
+- [shorter-manual](shorter-manual.md): A package's rules stand in its doc.go, and the manual keeps what users observe
 - [signed-playback](signed-playback.md): Signed playback URLs
 - [simulator-design](simulator-design.md): How the simulator reaches full scale
 - [six-thousand-servers](six-thousand-servers.md): What grows at 6,000 servers

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 var (
@@ -59,6 +60,22 @@ func TestLinksResolve(t *testing.T) {
 			}
 			if _, err := fs.Stat(root, target); err != nil || anchor != "" && !hasAnchor(readPage(t, target), anchor) {
 				t.Errorf("%s: the target of %s does not exist", page, link[0])
+			}
+		}
+	}
+}
+
+func TestTableCellsAreShort(t *testing.T) {
+	const maxCellLength = 200
+	for _, page := range listManualPages(t) {
+		for index, line := range strings.Split(readPage(t, page), "\n") {
+			if !strings.HasPrefix(line, "|") {
+				continue
+			}
+			for cell := range strings.SplitSeq(linkPattern.ReplaceAllString(line, "$1"), "|") {
+				if length := utf8.RuneCountInString(strings.TrimSpace(cell)); length > maxCellLength {
+					t.Errorf("%s:%d: a cell has %d characters, expected at most %d", page, index+1, length, maxCellLength)
+				}
 			}
 		}
 	}

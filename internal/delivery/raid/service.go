@@ -1,5 +1,3 @@
-// Package raid applies announced raids on one server: it tells the audience of each source, and
-// prefetches the target. docs/integrate/raids.md describes it.
 package raid
 
 import (

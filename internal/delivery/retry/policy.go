@@ -1,16 +1,3 @@
-// Package retry decides when and where a viewer sends its live requests. Policy is a deterministic
-// state machine without I/O, which the Go client and the simulator both run.
-//
-// Its rules:
-//  1. A viewer stays with the node that answers it. Otherwise it tries its next candidate, and
-//     returns to the last node that answered if that one does not.
-//  2. An attempt that is overdue stays open, and a second one starts. A third replaces the older. An
-//     overdue poll does not count, because it needs no handshake. The first 200 or 204 cancels all others.
-//  3. Each failed attempt spends a budget. Without budget, it starts a jittered backoff instead.
-//  4. After a redirect to a node that does not answer, the viewer asks not to be redirected.
-//  5. The handshakes of a resume begin just before a poll is overdue. Its request waits until then.
-//
-// Every instant is an offset from an origin that the caller chooses.
 package retry
 
 import (
