@@ -42,6 +42,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [external-etcd-starts](external-etcd-starts.md): Nodes detect the start of an external etcd
 - [failover-of-shaka-and-videojs](failover-of-shaka-and-videojs.md): Failover of Shaka Player and video.js
 - [failure-domains](failure-domains.md): Quorums count failure domains
+- [failure-traces](failure-traces.md): What the remaining failures at peak were
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL

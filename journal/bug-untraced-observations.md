@@ -140,9 +140,9 @@ The checker at c0ef4fe covers about four fifths of the promises, many only in pa
 
 | Seen | Record |
 |---|---|
-| 1 to 4 dropped viewers in each run of `partition-server`, with and without parts, and at `d59bba97` | [The runs](independent-test-of-parts.md#the-partition-with-and-without-parts-on-enough-cores) |
-| 3 and 24 of 585 joins refused after the loss of a region, where the simulator refuses none | [Standbys](shared-standbys.md) |
-| Later first saves, and 2 dropped uploads, after a restart of all nodes | [Recovery](recovery-order.md) |
+| 1 to 4 dropped viewers in each run of `partition-server`, with and without parts, and at `d59bba97` | [The runs](independent-test-of-parts.md#the-partition-with-and-without-parts-on-enough-cores). [Traced and fixed](failure-traces.md) |
+| 3 and 24 of 585 joins refused after the loss of a region, where the simulator refuses none | [Standbys](shared-standbys.md). [Traced and fixed](failure-traces.md) |
+| Later first saves, and 2 dropped uploads, after a restart of all nodes | [Recovery](recovery-order.md). [Traced, and narrowed](failure-traces.md) |
 | On an overloaded host, `TestRestoreBeforeAnyServerRunsKeepsNumbers` and `TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes` each got 200 for an upload that expects 201 | Once each. A retry after a 503 whose save had succeeded would explain it |
 
 ## The reproductions
