@@ -13,13 +13,13 @@ func TestPlayableWindowIsIncompleteUntilTheHoldersFromBeforeAJumpReturn(t *testi
 		ceiling := c.metadata.getRecord(testStream).Ceiling
 		owner, backup, server := c.stopHoldersUntilJump()
 		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
-		if listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, ""); err != nil || listing.IsComplete {
+		if listing, err := server.ListPlayableWindow(t.Context(), testStream, ""); err != nil || listing.IsComplete {
 			t.Errorf("listing without both holders = %+v, %v; expected an incomplete one", listing, err)
 		}
 		c.startServer(owner.index, owner.disk.SimulateRestart())
 		c.startServer(backup.index, backup.disk.SimulateRestart())
 		time.Sleep(10 * time.Second)
-		listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, "")
+		listing, err := server.ListPlayableWindow(t.Context(), testStream, "")
 		if err != nil || !listing.IsComplete || len(listing.Segments) != 6 || listing.Segments[5].PreviousNumber != 5 {
 			t.Errorf("listing after their return = %+v, %v; expected 6 segments, of which the last follows number 5", listing, err)
 		}
@@ -36,7 +36,7 @@ func TestPlayableWindowIsCompleteOnceTheSegmentsFromBeforeAJumpHaveExpired(t *te
 			server.expectSaved(t, "b", index, http.StatusCreated, ceiling+1+uint64(index))
 			time.Sleep(30 * time.Second)
 		}
-		if listing, err := server.Service.ListPlayableWindow(t.Context(), testStream, ""); err != nil || !listing.IsComplete {
+		if listing, err := server.ListPlayableWindow(t.Context(), testStream, ""); err != nil || !listing.IsComplete {
 			t.Errorf("listing 330 s after the jump = %+v, %v; expected a complete one", listing, err)
 		}
 	})
