@@ -6,7 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// Describe returns f as a rendition without a name and a bitrate.
-func (f Format) Describe() segment.Rendition {
+// DescribeAsRendition returns f as a rendition without a name and a bitrate.
+func (f Format) DescribeAsRendition() segment.Rendition {
 	return segment.Rendition{Codecs: strings.Join(f.Codecs, ","), Width: f.Width, Height: f.Height}
 }

@@ -3,7 +3,6 @@ package media
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
@@ -18,11 +17,9 @@ const (
 
 // DescribeRendition returns the declaration, without a name, of the rendition that starts with sample.
 func DescribeRendition(sample Segment) segment.Rendition {
-	format := InspectFormat(sample.Body)
-	described := segment.Rendition{
-		Name: "valid", Codecs: strings.Join(format.Codecs, ","), Width: format.Width, Height: format.Height,
-		BitrateBps: max(int64(BitrateMargin*float64(8*len(sample.Body))/max(sample.Duration, time.Second).Seconds()), minRenditionBps),
-	}
+	described := InspectFormat(sample.Body).DescribeAsRendition()
+	described.Name = "valid"
+	described.BitrateBps = max(int64(BitrateMargin*float64(8*len(sample.Body))/max(sample.Duration, time.Second).Seconds()), minRenditionBps)
 	if _, err := segment.NewRenditions([]segment.Rendition{described}); err != nil { // Malformed media is saved without a format.
 		described = segment.Rendition{BitrateBps: described.BitrateBps}
 	}

@@ -32,5 +32,5 @@ func (w keyedWindow) isSegmentStored(key string, number uint64) bool {
 }
 
 func inspectFormat(body []byte) segment.Rendition {
-	return media.InspectFormat(body).Describe()
+	return media.InspectFormat(body).DescribeAsRendition()
 }

@@ -77,7 +77,7 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 	if err != nil {
 		return segment.Listing{}, err
 	}
-	for key, calledAt := stream+"/"+selector, time.Now(); ; {
+	for key, calledAt := cluster.FormatReplicaKey(stream, selector), time.Now(); ; {
 		shared, err, _ := s.listings.Do(key, func() (any, error) {
 			startedAt := s.waitForListInterval(key)
 			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(request.Context()), stream, selector)

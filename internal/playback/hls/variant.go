@@ -44,7 +44,7 @@ func (c *catalog) measureRendition(key string, declared segment.Rendition, snaps
 	index.addSnapshot(snapshot)
 	inspectNewest := index.inspectNewest
 	c.mu.Unlock()
-	measured := declared.WithFormat(inspectNewest().Describe())
+	measured := declared.WithFormat(inspectNewest().DescribeAsRendition())
 	measured.BitrateBps = 0
 	for _, info := range infos {
 		measured.BitrateBps = max(measured.BitrateBps, info.PeakBitrateBps)
