@@ -91,3 +91,35 @@ and the listing of a window while a restore waits.
 
 The adapted reproductions keep their verdicts. Two cover less: the one of a drain after a restore must remove its holders first, and the one of a failing write of the held streams
 exhausts inodes, which an append does not need. None was run for this review.
+
+## Second review: the limits that were added later
+
+Another independent, model-run review, of each change to the fault model since the first. Its figures are from virtual time, one run each.
+
+| Limit | Verdict |
+|---|---|
+| A late ffmpeg file | Holds for over 2 s after its successor, with promises 3 and 6 as premises. **The code itself exceeds promise 6,** which is now a known issue |
+| One voter | **Proved only if the voter is on the duplicates' side.** The other case is now a known issue |
+| Unchecked sections | **Not proved for wrong keys.** Now a known issue |
+| A late file of another variant | Holds: every rule errs for one of the two senders. That a skip of up to four files is accepted is a choice |
+| Two processes with one run name | Holds. A request also has a source address, but two processes can share that |
+| Separate audio | Holds |
+| A rise in bitrate | Holds for the sum of the links. Its test has one server, so it covers refusals and no redirect. Promise 5 does not name this exception |
+| Abandoned as its holders fail | Holds, and its test runs both executions |
+| An external etcd that starts within 2 s of an election; a write in flight across a rollback | Stated as assumptions, **without a proof or a test.** Both follow from the chosen detector |
+
+**A late file.** The proof omits a design that leaves a number free for file n. A viewer has then passed that number when it becomes owed, which `order/skipped` forbids, so the conclusion stands.
+The bound of 2 s is that of promise 6, but the successor of a lost file took 2.8 s at another server than the earlier file. At the same server it met the bound. By reading, it can wait 13 s for a blocked file.
+If the promise excused those waits instead, the limit would hold only for some delay, and 2 s would be a choice.
+[The entry on very late named files](bug-ffmpeg-late-named-file.md) describes deleted heuristics, and supports no current limit.
+
+**One voter.** With the voter beside etcd and the duplicates, both sides must continue, so that case is a limit. But the code never asks a single voter.
+With three servers that all lose etcd, two duplicates took the stream over while the pair and its voter ran, and a holder issued a false freshness proof.
+A design avoids that: two new machines wait for the voter or its removal, as they do in a larger cluster. With that one condition changed in `mayHoldersBeDuplicates`, the run had no violation.
+That change was not kept. By reading it blocks every reboot of both holders, because one voter cannot form the quorum of two; a fix must count that single vote, and pass the schedules.
+The proof also assumes that the voter has a failure domain of its own. If all other servers share a holder's domain, a single voter is a choice.
+
+**Unchecked sections.** The proof assumes that only etcd can check a key. Bitlark issues every key, so it could sign them, or copy all digests to each server as it does the key table.
+Then only valid keys would take that memory, and their new broadcasts need etcd anyway.
+
+**Changed test.** `TestSectionIsRefusedOnlyOnceUnverifiedSectionsFillTheirMemory` became the expected failure `TestSectionsWithWrongKeysDoNotDisplaceAValidSection`, with the same two cases.

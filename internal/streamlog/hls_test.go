@@ -377,6 +377,23 @@ func TestNamedRunKeepsAFileThatWaitsLongAtABlockedServer(t *testing.T) {
 	})(t)
 }
 
+// The successor reaches another server than the first file.
+func TestSuccessorOfALostFileIsAcknowledgedInTime(t *testing.T) {
+	const maxSaveTime = 2 * time.Second // That of the clause isolation/save-delayed.
+	var saveTime time.Duration
+	runUploads(t, "Aa0 | Aa2", func(c *hlsCluster) {
+		c.putFiles(0, "A a0")
+		sentAt := time.Now()
+		c.putFiles(2, "a2")
+		saveTime = time.Since(sentAt)
+	})(t)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if saveTime > maxSaveTime {
+			t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
+		}
+	})
+}
+
 // Until it arrives, no server can tell the file from a lost one.
 func TestFileThatArrivesLongAfterItsSuccessorIsRefusedAndMarked(t *testing.T) {
 	for _, delay := range []time.Duration{7 * time.Second, 12 * time.Second} {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const unverifiedOutageDuration = 10 * time.Second
@@ -74,15 +75,24 @@ func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceASection(t *testing.T) {
 	}
 }
 
-// No server can tell these sections from that of a valid key.
-func TestSectionIsRefusedOnlyOnceUnverifiedSectionsFillTheirMemory(t *testing.T) {
+func TestSectionsWithWrongKeysDoNotDisplaceAValidSection(t *testing.T) {
 	section := []byte(formatBox("moov", "other"))
-	capacity := maxWaitingSectionBytes / (requestOverheadBytes + len(section))
-	for sectionCount, expected := range map[int]int{capacity: http.StatusNoContent, capacity + maxKeyWaiterCount: http.StatusServiceUnavailable} {
-		if actual := sendSectionAfterBodies(t, section, slices.Repeat([]int{len(section)}, sectionCount)); actual != expected {
-			t.Errorf("status of init.mp4 after %d sections = %d, expected %d", sectionCount, actual, expected)
-		}
+	sendAfterSections := func(sectionCount int) int {
+		return sendSectionAfterBodies(t, section, slices.Repeat([]int{len(section)}, sectionCount))
 	}
+	capacity := maxWaitingSectionBytes / (requestOverheadBytes + len(section))
+	if status := sendAfterSections(capacity); status != http.StatusNoContent {
+		t.Errorf("status of init.mp4 after %d sections = %d, expected 204", capacity, status)
+	}
+	status := sendAfterSections(capacity + maxKeyWaiterCount)
+	if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
+		t.Fatalf("status of init.mp4 after %d sections = %d, expected 204 or 503", capacity+maxKeyWaiterCount, status)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status != http.StatusNoContent {
+			t.Errorf("status of init.mp4 after %d sections = %d, expected 204", capacity+maxKeyWaiterCount, status)
+		}
+	})
 }
 
 // Only the start of the body is read before the key is checked.

@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // newDomainSimulation distributes the servers round-robin over domainCount failure domains, and those over the regions.
@@ -136,6 +137,29 @@ func TestDuplicatesOfBothHoldersGiveNoSecondOwner(t *testing.T) {
 		sim.runFor(time.Minute)
 	}
 	sim.requireNoViolation(t)
+}
+
+// The only voter is on the side of the pair, so the duplicates have no vote.
+func TestDuplicatesOfBothHoldersWaitForTheOnlyVoter(t *testing.T) {
+	sim := newDomainSimulation(1, 1, 3, 3)
+	sim.startBroadcaster(0, false)
+	sim.runFor(10 * time.Second)
+	holders, partitioned := sim.listHolders(), slices.Clone(sim.servers)
+	for _, s := range partitioned {
+		s.metadataCutUntil = sim.now.Add(time.Hour)
+	}
+	sim.broadcasters[0].side = holders[:1]
+	sim.startDuplicate(holders[0], partitioned, maps.Clone(holders[0].disk))
+	sim.startPinnedBroadcaster(sim.listOtherServers(partitioned...))
+	sim.runFor(time.Minute)
+	sim.requireNoViolation(t)
+	sim.startDuplicate(holders[1], partitioned, maps.Clone(holders[1].disk))
+	sim.runFor(time.Minute)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.violation != nil {
+			t.Errorf("violation = %v, expected that the duplicates wait for the voter or its removal", sim.violation)
+		}
+	})
 }
 
 func TestRebootOfBothHoldersNeedsTheVotersAndARestartDoesNot(t *testing.T) {
