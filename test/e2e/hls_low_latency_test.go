@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,18 +66,25 @@ func TestPlayersPlayLowLatencyHLS(t *testing.T) {
 	checkPhase("new broadcast")
 }
 
-func TestVideoJSJoinsLowLatencyHLSWithLongSegments(t *testing.T) {
+// The join must succeed, although the hold-back ends several parts after a keyframe.
+func TestVideoJSPlaysLowLatencyHLSWithoutFreezes(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, Ingress: true})
 	startClockEncoder(t, newIngressStream(t, c, "show").buildURL(c.RTMPURLs[0]), 4*time.Second)
 	waitForLiveStream(t, c, "show")
-	player := openBrowserPlayer(t, browser, serveLibraryPlayer(t, "video.js", c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8"))
+	player := openClockPlayer(t, browser, serveLibraryPlayer(t, "video.js", c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8"))
 	runInWindow(player.browserWindow, chromedp.Poll[bool](`((video) => Boolean(video.error) || video.getVideoPlaybackQuality().totalVideoFrames > 30)(document.querySelector("video"))`))
 	message := runInWindow(player.browserWindow, chromedp.Evaluate[string](`document.querySelector("video").error?.message ?? ""`))
+	if message != "" {
+		t.Fatalf("the video has the error %q, expected none", message)
+	}
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if message != "" {
-			t.Errorf("the video has the error %q, expected none", message)
+		for start := time.Now(); time.Since(start) < progressTimeout; time.Sleep(time.Second) {
+			if freezes, _ := player.takeInterruptions(); slices.ContainsFunc(freezes, func(milliseconds int) bool { return milliseconds > 1000 }) {
+				t.Errorf("the video has frozen for %v ms, expected at most 1000", freezes)
+				return
+			}
 		}
 	})
 }

@@ -17,9 +17,10 @@ import (
 const (
 	// queryPartTarget marks a session whose playlists have parts, and carries their least PART-TARGET in milliseconds.
 	queryPartTarget = "part_target"
-	// holdBackPartCount is the distance from the live edge in part targets. The draft recommends at least 3. video.js starts this far before
-	// the end of the newest whole segment, and fails beyond its second part. For a segment of 2 s, 3 default parts are too few.
-	holdBackPartCount = 3.4
+	// holdBackPartCount is the distance from the live edge that the draft recommends, in part targets.
+	holdBackPartCount = 3
+	// startPartCount is the distance at which a player starts. hls.js adds up to two parts to it, and never catches up.
+	startPartCount = 2.5
 	// partListTargetDurations is the age up to which a playlist lists a segment's parts.
 	partListTargetDurations = 3
 )
@@ -81,6 +82,19 @@ func (l partList) computeOpenDuration() (duration time.Duration) {
 		duration += l.open.Parts[index].Duration
 	}
 	return duration
+}
+
+// appendKeyframeStart names the second part of the newest whole segment as the start. video.js reads only this tag, counts it from
+// that segment's end, and fails unless the part or its predecessor has a keyframe. Other players prefer the multivariant playlist's tag.
+func (l partList) appendKeyframeStart(playlist []byte, newest segment.Info) []byte {
+	if newest.Duration <= l.target {
+		return playlist
+	}
+	return appendStart(playlist, (newest.Duration - l.target).Seconds())
+}
+
+func appendStart(playlist []byte, secondsBeforeEnd float64) []byte {
+	return fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=-%.3f\n", secondsBeforeEnd)
 }
 
 func (l partList) appendWholeParts(playlist []byte, number uint64, names fileNames) []byte {

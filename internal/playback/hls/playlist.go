@@ -42,6 +42,9 @@ func formatMultivariantPlaylist(initial pathway, variants []variant, backups []p
 	for index, backup := range backups {
 		appendVariants(listedPathways[index], backup)
 	}
+	if initial.path.partTarget != 0 {
+		playlist = appendStart(playlist, startPartCount*initial.path.partTarget.Seconds())
+	}
 	return playlist
 }
 
@@ -64,6 +67,7 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	if parts.target != 0 {
 		playlist = fmt.Appendf(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
 			holdBackPartCount*parts.target.Seconds(), parts.target.Seconds())
+		playlist = parts.appendKeyframeStart(playlist, listed.infos[len(listed.infos)-1])
 	} else if playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%d\n", -2*listed.targetDuration/time.Second); canBlockReload {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
