@@ -37,8 +37,10 @@ or a pause no longer reloads the video, and the page loads no library of 625 KB.
 [parts-log.md](parts-log.md#cost) has the cost at 500 and 250 ms.
 
 The change broke two things. The lab took a synthetic part's index modulo the part count with a flag in its top bit, which is right only for a power of two. And video.js failed every join: it starts one
-`PART-HOLD-BACK` before the end of the newest whole segment, and steps back at most one part to a keyframe. 1.5 s had landed in the second part by chance, and 1.2 s lands in the third. The hold-back is now 3.4 parts,
-which costs hls.js 160 ms. With longer segments video.js still fails. `EXT-X-START` at a keyframe should fix that, but would put hls.js up to a segment further behind. It was not tried.
+`PART-HOLD-BACK` before the end of the newest whole segment, and steps back at most one part to a keyframe. 1.5 s had landed in the second part by chance, and 1.2 s lands in the third.
+A hold-back of 3.4 parts fixed that only for segments of 2 s, and hls.js had already measured 1,995 with 3. Now the two playlists have different `EXT-X-START` tags. hls.js and Shaka prefer the
+multivariant one, 2.5 parts from the end: five joins of hls.js had 1,355 to 1,638, and two of Shaka 938 and 1,055. video.js reads the other, just after a keyframe. It then still freezes for about 3 s at a time,
+in nine of nine runs, also with parts of 500 ms and without the tags. That is not traced. The earlier test looked only at its playback time.
 
 ## The buffer
 
@@ -52,6 +54,7 @@ The page then counted its own join as a second stall, and stayed at 2.7 s for th
 
 The join is one request instead of three, and the first bytes are decoded while the rest arrives. The page starts it and the worker from an inline script. A raid needs no early cancellation, because the
 server ends the held request at the switch. The gains were not measured separately. [Performance](../docs/performance.md#sites-and-browsers) has the result.
+The old page, in the same job, took 533 to 546, 508 to 535 and 240 to 251 ms.
 
 ## Renditions
 
@@ -68,6 +71,7 @@ A fall needs media that arrives slower than it plays on a busy link. A declared 
 ## Other findings
 
 - The live endpoint answers a takedown like an end, with 410. A page with a long buffer played on for 32 s. It now asks for its last segment, and a paused page moves to the rewind playlist.
+- After several underruns Chromium waited with 2.3 s in the buffer, which never grows at the end of a broadcast. The page now seeks to its own position.
 - Wrong guess: that a clip's time follows from the node's clock. Program date times run ahead of it after a backlog, so the page reads the window's listing.
 - A pause of the audio is filled with silent AAC in the player. The ingress cannot do that without dropping late audio.
 - hls.js on Low-Latency HLS continued through a crash of its server in three of three runs. When both holders then restarted inside a segment, it continued once, after 2 s, and stopped once, with all its pathways failed.

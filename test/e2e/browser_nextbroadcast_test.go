@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -25,4 +26,19 @@ func TestWatchPageDoesNotReplayThePreviousBroadcast(t *testing.T) {
 	if seconds := runInWindow(page, chromedp.Evaluate[float64](`Math.min(...frameTimes)`)); seconds < 7 {
 		t.Errorf("the page showed the frame of %.1f s again, expected only those from 8 s", seconds)
 	}
+}
+
+// After each underrun, Chromium waits for twice as much audio, and soon for more than one segment.
+func TestWatchPagePlaysEachSegmentAfterRepeatedUnderruns(t *testing.T) {
+	t.Parallel()
+	browser := startBrowser(t)
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	segments := encodeBrowserSegments(t, 16, "64x36", "-c:a", "aac")
+	continueBroadcast := startSegmentBroadcast(t, c, "show", segments[:1], 1)
+	page := openBrowserPlayer(t, browser, c.DirectoryURLs[0]+"/watch/show")
+	for index := 1; index <= 6; index++ {
+		runInWindow(page.browserWindow, chromedp.Poll[bool](fmt.Sprintf(`((video) => video.currentTime > %d - 1 && video.readyState < 3)(document.querySelector("video"))`, 2*index)))
+		continueBroadcast(segments[index:index+1], 1)
+	}
+	waitForFrame(t, page, 12.5, progressTimeout)
 }

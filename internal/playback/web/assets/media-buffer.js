@@ -13,6 +13,9 @@ const CONTINUITY_SECONDS = 0.02;
 const MAX_AUDIO_LAG_SECONDS = 0.8;
 /** A browser stalls up to this far before a hole. */
 const HOLE_DISTANCE_SECONDS = 0.3;
+/** With this much buffered, playback resumes within RESUME_DELAY_MS. */
+const RESUME_SECONDS = 0.7;
+const RESUME_DELAY_MS = 300;
 /** A browser itself starts at media that begins before this time. */
 const START_TOLERANCE_SECONDS = 1;
 
@@ -27,6 +30,7 @@ export class MediaBuffer {
   /** The end of the video, or else of the audio. A buffer with both tracks reports only that of the shorter. */
   #mainEnd = 0;
   #previousTime = 0;
+  #waitingSince = Infinity;
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
@@ -114,6 +118,18 @@ export class MediaBuffer {
       video.currentTime = currentTime;
     }
     this.#previousTime = video.currentTime;
+  }
+
+  /** Chromium doubles the audio that it waits for at each underrun, up to 3 s, which may never arrive. A seek resets that. */
+  resumeAfterUnderrun() {
+    const video = this.#video;
+    const { currentTime } = video;
+    const isWaiting = video.readyState === HTMLMediaElement.HAVE_CURRENT_DATA && !video.seeking && !video.paused &&
+      listRanges(video.buffered).some(({ start, end }) => start <= currentTime && end > currentTime + RESUME_SECONDS);
+    this.#waitingSince = isWaiting ? Math.min(this.#waitingSince, performance.now()) : Infinity;
+    if (performance.now() - this.#waitingSince > RESUME_DELAY_MS) {
+      video.currentTime = currentTime;
+    }
   }
 
   /**

@@ -123,6 +123,7 @@ export class Pipeline {
   /** Call it several times a second. */
   repairPlayback() {
     this.buffer.skipHole();
+    this.buffer.resumeAfterUnderrun();
     if (this.#operationCount === 0) {
       this.#enqueueOperation(() => this.buffer.fillAudioHole());
     }
