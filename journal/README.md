@@ -114,6 +114,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
 - [renditions-from-encoders](renditions-from-encoders.md): Renditions from encoders
 - [renditions-log](renditions-log.md): Renditions in the log
+- [renditions-playback](renditions-playback.md): Replicas, slots and playlists for renditions
 - [repair-rate-and-limits](repair-rate-and-limits.md): A repair starts at its rate; what no repair or scrub can do
 - [replica-sources](replica-sources.md): When a replica changes its source
 - [reproductions-after-the-rules](reproductions-after-the-rules.md): The reproductions after the redesign
