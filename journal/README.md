@@ -111,6 +111,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [relayed-uploads](relayed-uploads.md): Uploads through a third server
 - [release-details](release-details.md): What the releases up to 0.6.0 changed, and what each fix cost
 - [remaining-ffmpeg-losses](remaining-ffmpeg-losses.md): The remaining losses of ffmpeg's files
+- [remaining-join-targets](remaining-join-targets.md): The join and CPU targets that were still missed
 - [remaining-violations](remaining-violations.md): The last violations of the independent check
 - [renditions-from-encoders](renditions-from-encoders.md): Renditions from encoders
 - [renditions-log](renditions-log.md): Renditions in the log

@@ -124,3 +124,21 @@ At `dcd598f`: measured at scale 0.02 on 14 8-core virtual machines with `--warm-
 - At scale 0.02 the paused region is a quarter of the fleet, and its resumes make the hosts drop packets.
 
 At `8c6f5ed`, with exact joins only, `raid-click` had a p50 of 355 to 356, a p99 of 459 to 464 and a background p99 of 522 to 524, against 220, 250 to 251 and 296 to 298 at `074a7c2`. It used 12% more CPU time.
+
+The manual had these at scale 0.02, before [the later series](remaining-join-targets.md):
+
+| Workload | Commit | Target | Raid join p99 | p50 | p99.9 | Background p99 |
+|---|---|---|---|---|---|---|
+| `raid-click` | `61c0118` | 230 | **460, 466, 472** | 355-357 | 490-508 | 520, 634, 522 |
+| `raid-click`, alternating with those | `d7cd317` | 230 | 220, **280**, 218 | 210 | 278, **347**, 277 | **307, 357, 308** |
+| `raid-click`, other seeds | `3536668` | 230 | 217, 216, 216 | 209-210 | 276-277 | **314**, 288, **330** |
+| `raid-click`, uncut, with `--warm-up 30s` | `585be53` | 230 | 219, 217, 218 | 210 | 276-277 | **318, 309, 306** |
+| `raid` | `d7cd317` | 230 | 218 | 211 | 279 | **314** |
+| `raid-regional` | `d7cd317` | 230 | 221 | 211 | **311** | **306** |
+| `raid-owner-killed` | `d7cd317` | | 279 | 210 | 434 | 316 |
+| `raid-regional-click` | `73f5764` | 230 | 218 | 210 | 278 | 292 |
+| `raid-announced` | `73f5764` | 170 | 157 | 153 | 210 | **306** |
+| `raid-click` with HLS players | `d7cd317` | 280 | **412, 350** | 254-262 | 389-482 | **442, 430** |
+| `raid-click` with `--exact-joins` | `73f5764` | 350 | **387, 391, 386** | 343-345 | 422-424 | 509-527 |
+| `raid-chain` | `3536668` | | 278 | 210 | 363 | 292 |
+| `raid-server-paused` | `3536668` | 450 at p99.9 | 411 | 210 | 437 | 412 |

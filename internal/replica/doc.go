@@ -37,7 +37,7 @@
 // a source change skips nothing. If the connection has carried no segment yet, the source repeats the newest one, so
 // that the next does not wait for TCP slow start. A subscription that arrives before the command that starts its
 // source waits 150 ms for it. An HLS join at a starting replica sends a prefetch along the chain of sources, so the
-// two segments before the newest arrive with it.
+// two segments before the newest arrive with it. A command that starts a replica for a redirected player does so too.
 //
 // A status carries the proof and, when they change, the stream's location (epoch, owner, backup, bitrate) and the
 // sender's chain of sources. Replicas therefore know the current origins while every directory is down. A location
