@@ -34,9 +34,11 @@ The command now names them. The background p99 was 422 in the one quiet run befo
 
 A region's first viewer needs 207 and a round trip to the nearer holder, which is up to 143 here. The request names the stream only after the handshakes, so no copy can start sooner.
 
-The slowest 1% also spent 66 to 120 on connecting, where a redirected join needs 41. That is probably the load worker: at its memory limit Go started a collection with 4 MB to spare, so each client that allocated had to assist until its end.
-`9640869c` starts it at 90% of the limit, on all processors. **Its gain is not known:** 3 to 10 cores were stolen in all six runs. The three without HLS had a raid p99 of 457 (invalid), 245 and 348, and a background p99 of 345 to 420.
+The slowest 1% also spent 66 to 120 on connecting, where a redirected join needs 41. I suspected the load worker, whose collections start 4 to 10 MB below its memory limit, on two processors.
+`9640869c` starts it at 90% of the limit, on all processors. At scale 0.02, 3 to 10 cores were stolen in all six runs. The three without HLS had a raid p99 of 457 (invalid), 245 and 348, and a background p99 of 345 to 420.
 With HLS they had 1,363 and 1,888, both invalid, and 518. The second dropped 5 viewers.
+
+In one pair of HLS runs at scale 0.002 a collection took 21 to 30 instead of 46 to 68, but the raid's p99 was 278 against 271, and the background's 320 against 270. **It showed no gain, and is reverted.** The slow connects are not traced.
 
 ## Exact joins
 

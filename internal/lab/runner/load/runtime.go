@@ -45,24 +45,23 @@ func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
 // while that causes no lag, because each batch of deliveries wakes all threads. See journal/load-generator-cpu.md.
 func (w *worker) probeLag(ctx context.Context) {
 	// runtime.GOMAXPROCS blocks during a garbage collection, so the probe does not call it.
-	requests, processorLimit := make(chan int), runtime.GOMAXPROCS(0)
+	requests := make(chan int)
 	defer close(requests)
 	w.clients.Go(func() {
 		for processorCount := range requests {
-			// Go would start a collection 4 MB below the memory limit, and stop each client that allocates until its end.
-			if runtime.GOMAXPROCS(processorCount); processorCount == processorLimit && isCollectionNear() {
-				runtime.GC()
-			}
+			runtime.GOMAXPROCS(processorCount)
 		}
 	})
-	processorCount, laggedAt := 1, w.clock.GetElapsed()
+	processorLimit, processorCount, laggedAt := runtime.GOMAXPROCS(0), 1, w.clock.GetElapsed()
 	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
 		w.meter.recordLag(at)
 		switch now := w.clock.GetElapsed(); {
-		case w.hasRaidJoins(at) || w.hasResumes(at) || isCollectionNear():
+		case w.hasRaidJoins(at) || w.hasResumes(at):
 			processorCount = processorLimit
 		case now-at > maxProbeLag:
 			processorCount, laggedAt = processorCount+1, now
+		case isCollectionNear():
+			processorCount = max(processorCount, 2)
 		case now-laggedAt > processorHoldTime:
 			processorCount = 1
 		}
