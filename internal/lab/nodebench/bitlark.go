@@ -55,9 +55,12 @@ func (t *trial) runBitlark(ctx context.Context) error {
 			t.PathFormat += "?parts=1"
 		}
 		delay := registrationDelay
-		if t.Protocol == load.ProtocolHLS {
+		switch t.Protocol {
+		case load.ProtocolHLS:
 			// The entry playlist waits for a broadcast's third segment.
 			t.PathFormat, delay = "/hls/%s/index.m3u8", delay+2*segmentDuration
+		case load.ProtocolLowLatencyHLS:
+			t.PathFormat = "/hls/%s/low-latency.m3u8"
 		}
 		timing.SleepFor(ctx, delay)
 		if err := t.applyLoad(ctx); context.Cause(ctx) == nil {

@@ -55,8 +55,10 @@ func listScenarios() []scenario {
 			addScenario(variant.name+"-hls", variant.coreCount, hls)
 			addScenario(variant.name+"-tail", variant.coreCount, tail)
 			if tail.Interval > 0 {
-				scenarios = append(scenarios, scenarios[len(scenarios)-1])
-				scenarios[len(scenarios)-1].name, scenarios[len(scenarios)-1].hasParts = variant.name+"-tail-parts", true
+				streamed, lowLatency := scenarios[len(scenarios)-1], scenarios[len(scenarios)-1]
+				streamed.name, streamed.hasParts = variant.name+"-tail-parts", true
+				lowLatency.name, lowLatency.hasParts, lowLatency.Protocol = variant.name+"-tail-ll-hls", true, load.ProtocolLowLatencyHLS
+				scenarios = append(scenarios, streamed, lowLatency)
 			}
 		}
 	}

@@ -34,7 +34,7 @@ type trial struct {
 
 // isSupported reports whether a server of kind can take part in selected.
 func isSupported(kind string, selected scenario) bool {
-	if selected.isMix {
+	if selected.isMix || selected.Protocol == load.ProtocolLowLatencyHLS {
 		return kind == "bitlark"
 	}
 	switch kind {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -19,6 +18,9 @@ type client struct {
 	run         *run
 	streamIndex int
 	target      *url.URL
+	// The fields below belong to ProtocolLowLatencyHLS.
+	nextPart, hintedPart partCursor
+	sequenceOffset       int64
 }
 
 // cycle is the outcome of one repetition of a Protocol.
@@ -36,6 +38,8 @@ func (c *client) selectCycle() func() (cycle, error) {
 		return c.followLink
 	case ProtocolHLS:
 		return c.fetchNewestListed
+	case ProtocolLowLatencyHLS:
+		return c.fetchListedParts
 	case ProtocolLookup:
 		return func() (cycle, error) {
 			_, err := c.fetchText(c.target, http.StatusTemporaryRedirect)
@@ -68,8 +72,8 @@ func (c *client) fetchSegment(target *url.URL) (cycle, error) {
 }
 
 func (c *client) verifySegment(target *url.URL, response *http.Response) (segmentBody, error) {
-	body, err := c.readSegment(response)
-	if err != nil {
+	var body segmentBody
+	if err := c.readBody(response, &body); err != nil {
 		return body, err
 	}
 	var expected uint32
@@ -79,10 +83,7 @@ func (c *client) verifySegment(target *url.URL, response *http.Response) (segmen
 		first, _ := c.run.firstChecksums.LoadOrStore(target.Path, body.checksum)
 		expected = first.(uint32)
 	}
-	if body.checksum != expected {
-		return body, fmt.Errorf("body of %d bytes has checksum %08x, expected %08x", body.size, body.checksum, expected)
-	}
-	return body, nil
+	return body, body.verifyChecksum(expected)
 }
 
 func (c *client) followLink() (cycle, error) {
@@ -112,8 +113,7 @@ func (c *client) fetchNewestListed() (cycle, error) {
 		if err != nil {
 			return cycle{}, err
 		}
-		playlist = strings.TrimSpace(playlist)
-		lastEntry, err := c.target.Parse(playlist[strings.LastIndexByte(playlist, '\n')+1:])
+		lastEntry, err := c.target.Parse(getLastLine(playlist))
 		if err != nil {
 			return cycle{}, err
 		}
@@ -122,6 +122,11 @@ func (c *client) fetchNewestListed() (cycle, error) {
 		}
 		c.target = lastEntry
 	}
+}
+
+func getLastLine(playlist string) string {
+	playlist = strings.TrimSpace(playlist)
+	return playlist[strings.LastIndexByte(playlist, '\n')+1:]
 }
 
 // fetchFromWindow gets the first segment of the stream. A refusal is a cycle without bytes.

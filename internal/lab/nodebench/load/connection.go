@@ -92,16 +92,19 @@ func readText(response *http.Response, expectedStatus int) (string, error) {
 	return string(text), err
 }
 
-func (c *connection) readSegment(response *http.Response) (segmentBody, error) {
+// readBody appends response to body, which is empty or has the earlier parts of the same segment.
+func (c *connection) readBody(response *http.Response, body *segmentBody) error {
 	if response.StatusCode != http.StatusOK {
 		_, err := readText(response, http.StatusOK)
-		return segmentBody{}, err
+		return err
 	}
-	var stamp [stampSize]byte
-	if _, err := io.ReadFull(response.Body, stamp[:]); err != nil {
-		return segmentBody{}, err
+	if body.size == 0 {
+		var stamp [stampSize]byte
+		if _, err := io.ReadFull(response.Body, stamp[:]); err != nil {
+			return err
+		}
+		body.size, body.stampedAt = stampSize, time.Unix(0, int64(binary.BigEndian.Uint64(stamp[:])))
 	}
-	body := segmentBody{size: stampSize, stampedAt: time.Unix(0, int64(binary.BigEndian.Uint64(stamp[:])))}
 	buffer := c.buffers.Get().(*[readBufferSize]byte)
 	defer c.buffers.Put(buffer)
 	for {
@@ -109,9 +112,16 @@ func (c *connection) readSegment(response *http.Response) (segmentBody, error) {
 		body.size += size
 		body.checksum = updateChecksum(body.checksum, buffer[:size])
 		if errors.Is(err, io.EOF) {
-			return body, nil
+			return nil
 		} else if err != nil {
-			return body, err
+			return err
 		}
 	}
+}
+
+func (b segmentBody) verifyChecksum(expected uint32) error {
+	if b.checksum != expected {
+		return fmt.Errorf("body of %d bytes has checksum %08x, expected %08x", b.size, b.checksum, expected)
+	}
+	return nil
 }

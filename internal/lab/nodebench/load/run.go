@@ -111,7 +111,7 @@ func (r *run) repeatCycles(ctx context.Context, c *client, scheduledAt time.Time
 		}
 		r.recordCycle(done, now.Sub(done.startedAt))
 		scheduledAt = scheduledAt.Add(r.spec.Interval)
-		if r.spec.Interval == 0 || r.spec.Protocol == ProtocolLive {
+		if r.spec.Interval == 0 || r.spec.Protocol == ProtocolLive || r.spec.Protocol == ProtocolLowLatencyHLS {
 			scheduledAt = now
 		}
 	}

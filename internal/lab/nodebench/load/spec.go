@@ -23,6 +23,8 @@ const (
 	ProtocolLive Protocol = "live"
 	// ProtocolHLS gets the media playlist and its newest segment.
 	ProtocolHLS Protocol = "hls"
+	// ProtocolLowLatencyHLS gets the parts of one segment, each after a blocking reload, so the server sets the cadence.
+	ProtocolLowLatencyHLS Protocol = "ll-hls"
 	// ProtocolLookup gets one fixed path, expects a redirect and does not follow it.
 	ProtocolLookup Protocol = "lookup"
 )
@@ -69,7 +71,7 @@ type Result struct {
 	StreamedCount int64 `json:"streamed_count,omitzero"`
 	// SentPacketCount is what the clients' side of the veth pair has sent: acknowledgements and requests.
 	SentPacketCount int64 `json:"sent_packet_count"`
-	// P99Milliseconds runs from a cycle's scheduled start, or with ProtocolLive from the start
+	// P99Milliseconds runs from a cycle's scheduled start, or if the server sets the cadence from the start
 	// of the upload, to the last byte.
 	P99Milliseconds float64 `json:"p99_ms"`
 	// BusyCores is the non-idle time of the server's cores, interrupts included, over Seconds.
