@@ -69,7 +69,7 @@ func TestResumedChunkedResponseIsNeverHeld(t *testing.T) {
 func TestLastChunkAndTrailerShareTheWritesOfTheData(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
 		for _, path := range []string{"/", fallbackPath} {
-			for _, size := range []int{0, 1500, 100_000} {
+			for _, size := range []int{0, 1500, 100_000, 300_000} {
 				expected := bytes.Repeat([]byte("x"), size)
 				server := startServer(t, scheme, func(writer http.ResponseWriter, _ *http.Request) {
 					writer.Header()["Trailer"] = []string{"Checksum"}

@@ -206,7 +206,7 @@ func (r *response) flushBuffers(unbuffered []byte, isPrefix bool) error {
 	prefix, suffix := output.Bytes()[:prefixSize], output.Bytes()[prefixSize:]
 	if encrypted, isTLS := r.connection.Conn.(*tlsConn); len(unbuffered) == 0 {
 		r.sendBytes(output.Bytes(), isPrefix)
-	} else if !isTLS || !isChunk || !encrypted.canJoinWrites() {
+	} else if !isTLS || !encrypted.canJoinWrites() {
 		r.sendBytes(prefix, true)
 		r.sendBytes(unbuffered, isChunk)
 		r.sendBytes(suffix, isPrefix)
