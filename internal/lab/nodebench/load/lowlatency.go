@@ -52,7 +52,7 @@ func (c *client) fetchListedParts() (cycle, error) {
 
 // joinLowLatencySession replaces the entry playlist by its variant, and starts at the segment of the preload hint.
 func (c *client) joinLowLatencySession() error {
-	playlist, err := c.fetchText(c.target, http.StatusOK)
+	playlist, err := c.fetchText(c.buildJoinURL(), http.StatusOK)
 	if err != nil {
 		return err
 	}
