@@ -216,7 +216,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 		p.startDeadline(ctx, header, startAt)
 		return chunkDeadline
 	}
-	err := p.sendSegment(ctx, writer, p.body, transfer)
+	err := p.sendSegment(ctx, writer, p.body, true, transfer)
 	if errors.Is(err, egress.ErrLinkBusy) { // If the headers are still unsent, they must not describe an empty segment.
 		header["Content-Length"] = []string{strconv.Itoa(len(p.body.Body))}
 	}

@@ -48,7 +48,7 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 		refusals:          newCounterVec("refusals_total", "Viewers refused: full, stale, slow_link, address_limit, repeat_limit or oversized.", "cause"),
 		streamedResponses: newCounterVec("streamed_responses_total", "Responses with parts, by their end: whole, early or aborted.", "end"),
 		renditionChanges:  newCounterVec("rendition_changes_total", "Requests for another rendition: up, down, or denied for lack of capacity.", "outcome"),
-		deliveries:        newCounter("segments_total", "Segments written to viewers."),
+		deliveries:        newCounter("segments_total", "Segments written to viewers. One in parts counts with its last part."),
 		failedDeliveries:  newCounter("failed_segments_total", "Segments whose transfer was cancelled or failed."),
 		gaps:              newCounter("gaps_total", "Responses with a gap marker."),
 		evictedSlots:      newCounter("evicted_slots_total", "Slots removed because a repair was late."),

@@ -39,11 +39,11 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 // that the slot has received too often is a window fetch. After egress.ErrLinkBusy nothing has been
 // sent; after another error the caller must not write.
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
-	return s.writeNamedBody(ctx, writer, requested, func(served *slot) bool { return served.history.ClaimSegment(time.Now(), requested.Number) })
+	return s.writeNamedBody(ctx, writer, requested, true, func(served *slot) bool { return served.history.ClaimSegment(time.Now(), requested.Number) })
 }
 
 // writeNamedBody calls claim with the lock of the slot, which reports whether the slot has the credit for requested.
-func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment, claim func(*slot) bool) error {
+func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment, endsSegment bool, claim func(*slot) bool) error {
 	transfer := egress.Transfer{Class: egress.ClassWindow}
 	var reservedBps int64
 	s.slot.applyUpdate(func(served *slot) {
@@ -71,7 +71,7 @@ func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))
 	transfer.RefuseAt = transfer.Deadline.Add(timeouts.PathAllowance)
-	err := s.sendSegment(ctx, writer, requested, transfer)
+	err := s.sendSegment(ctx, writer, requested, endsSegment, transfer)
 	if errors.Is(err, egress.ErrNoProcessor) {
 		return fmt.Errorf("%w: %w", s.redirectOrRefuse(ctx, s.shedViewer()), egress.ErrLinkBusy)
 	}
@@ -96,7 +96,8 @@ func (s *Session) waitForCapacity(ctx context.Context, size int, rateBps int64, 
 	return true
 }
 
-func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, transfer egress.Transfer) error {
+// sendSegment counts a delivery only if endsSegment, which is false for a part before the last.
+func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, endsSegment bool, transfer egress.Transfer) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
 	header[api.HeaderServer], transfer.GrantedBytes = s.service.serverValue, s.grantedBytes
@@ -104,7 +105,9 @@ func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, s
 		s.service.metrics.failedDeliveries.Inc()
 		return err
 	}
-	s.service.metrics.deliveries.Inc()
+	if endsSegment {
+		s.service.metrics.deliveries.Inc()
+	}
 	s.recordVideo(len(sent.Body))
 	return nil
 }

@@ -75,7 +75,7 @@ func (s *Session) WritePart(ctx context.Context, writer http.ResponseWriter, req
 	body := &segment.Segment{Info: requested.Segment, SavedAt: requested.SavedAt, Body: requested.Body}
 	body.Digest, body.Duration = requested.Digest, requested.Duration
 	writer.Header()[api.HeaderPart] = []string{strconv.Itoa(requested.Index)}
-	return s.writeNamedBody(ctx, writer, body, func(served *slot) bool { return served.claimPart(time.Now(), body.Number, requested.Index) })
+	return s.writeNamedBody(ctx, writer, body, requested.IsLast, func(served *slot) bool { return served.claimPart(time.Now(), body.Number, requested.Index) })
 }
 
 // PlaylistPosition is what a blocking reload waits for.

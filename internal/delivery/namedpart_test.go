@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -61,6 +63,23 @@ func TestHintedPartsArriveWhenSavedAndFormTheSegment(t *testing.T) {
 		for _, missing := range [][2]uint64{{number + 1, partCount}, {number, 0}, {number + 4, 0}} {
 			if _, err := session.FetchPart(t.Context(), missing[0], int(missing[1])); !errors.Is(err, segment.ErrNotSaved) {
 				t.Errorf("part %d of segment %d = %v, expected ErrNotSaved", missing[1], missing[0], err)
+			}
+		}
+	})
+}
+
+func TestNamedPartsOfASegmentCountAsOneDelivery(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		session, number := f.joinPlayer(t, shapedStream)
+		f.startSavingParts(t, partCount)
+		initialCount := testutil.ToFloat64(session.service.metrics.deliveries)
+		for index := range partCount {
+			part, err := session.FetchPart(t.Context(), number+1, index)
+			if err == nil {
+				err = session.WritePart(t.Context(), httptest.NewRecorder(), part)
+			}
+			if actual, expected := testutil.ToFloat64(session.service.metrics.deliveries)-initialCount, (index+1)/partCount; err != nil || int(actual) != expected {
+				t.Fatalf("after part %d: %v deliveries and error %v, expected %d", index, actual, err, expected)
 			}
 		}
 	})
