@@ -167,6 +167,8 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 			httpserver.WatchBody(ctx, body.offset-p.parts.offset, time.Now(), streamedObserver{p})
 			return wait
 		} else if err == nil && whole != nil {
+			writer.Header()[http.TrailerPrefix+api.HeaderDigest] = []string{api.FormatDigest(whole.Digest)}
+			p.slot.applyUpdate(func(served *slot) { served.streamedUntil = body.bytePosition })
 			p.service.metrics.deliveries.Inc()
 			p.service.metrics.streamedResponses.WithLabelValues("whole").Inc()
 			return wait
@@ -215,9 +217,6 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 	if !body.hasBegun && (p.isResume() || p.skipsHold) {
 		transfer.FlushAt = p.receivedAt
 	}
-	if whole != nil {
-		transfer.DigestTrailer = api.FormatDigest(whole.Digest)
-	}
 	if !body.hasBegun || whole != nil {
 		chunkDeadline := transfer.Deadline
 		transfer.PrepareHeaders = func(time.Time) time.Time {
@@ -226,8 +225,6 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 				httpserver.MarkBodyStart(ctx)
 			}
 			if whole != nil {
-				// The viewer's next request can arrive on another connection before the write returns.
-				p.slot.applyUpdate(func(served *slot) { served.streamedUntil = bytePosition{body.number, len(whole.Body)} })
 				p.recordShortSegment(whole)
 				// A reset for this server's own delay would only add a handshake to its load.
 				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 )
@@ -47,8 +46,6 @@ type Transfer struct {
 	// IsPart is true if the body is one of several in a chunked response. It is flushed at once, by WriteDeadline.
 	IsPart        bool
 	WriteDeadline time.Time
-	// DigestTrailer, unless empty, makes a part the last one, and is the value of the response's api.HeaderDigest trailer.
-	DigestTrailer string
 
 	isContinuation bool
 }
@@ -113,9 +110,6 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		return fmt.Errorf("set write deadline: %w", err)
 	}
 	for {
-		if len(chunk) == len(body) && transfer.DigestTrailer != "" {
-			return httpserver.WriteLastChunk(writer, chunk, api.HeaderDigest, transfer.DigestTrailer)
-		}
 		if err := httpserver.WriteShared(writer, chunk); err != nil {
 			return fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}

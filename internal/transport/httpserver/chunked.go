@@ -25,31 +25,9 @@ func (r *response) resumeBody() {
 	r.connection.suspendedBody = suspendedBody{}
 }
 
-// WriteLastChunk writes data, which ends a response without a Content-Length, and the trailer name with value.
-// The end of the body needs no system call or packet of its own. The handler must not write again.
-func WriteLastChunk(writer http.ResponseWriter, data []byte, name, value string) error {
-	simple, isSimple := writer.(*response)
-	if !isSimple {
-		_, err := writer.Write(data)
-		writer.Header()[http.TrailerPrefix+name] = []string{value}
-		return err
-	}
-	if err := simple.reserveLength(len(data)); err != nil {
-		return err
-	}
-	simple.header[http.TrailerPrefix+name], simple.needsLastChunk = []string{value}, true
-	if len(data) <= maxBufferedBodyBytes {
-		simple.buffers.body.Write(data)
-		data = nil
-	}
-	err := simple.flushBuffers(data, false)
-	simple.isBodyEnded = true
-	return err
-}
-
-// appendLastChunk appends the end of a chunked body, with its trailers.
-func (r *response) appendLastChunk(lines []byte) []byte {
-	lines = append(lines, "0\r\n"...)
+// sendLastChunk ends a chunked body, with its trailers.
+func (r *response) sendLastChunk() {
+	lines := append(r.buffers.output.AvailableBuffer(), "0\r\n"...)
 	for key, values := range r.header {
 		if name, isTrailer := strings.CutPrefix(key, http.TrailerPrefix); isTrailer {
 			for _, value := range values {
@@ -57,5 +35,5 @@ func (r *response) appendLastChunk(lines []byte) []byte {
 			}
 		}
 	}
-	return append(lines, emptyLine...)
+	r.sendBytes(append(lines, emptyLine...), false)
 }

@@ -65,28 +65,3 @@ func TestResumedChunkedResponseIsNeverHeld(t *testing.T) {
 		t.Error("the response is held, so it would get the trailers of the worker's next one")
 	}
 }
-
-func TestLastChunkAndTrailerShareTheWritesOfTheData(t *testing.T) {
-	for _, scheme := range []string{"http", "https"} {
-		for _, path := range []string{"/", fallbackPath} {
-			for _, size := range []int{0, 1500, 100_000, 300_000} {
-				expected := bytes.Repeat([]byte("x"), size)
-				server := startServer(t, scheme, func(writer http.ResponseWriter, _ *http.Request) {
-					writer.Header()["Trailer"] = []string{"Checksum"}
-					if err := WriteLastChunk(writer, expected, "Checksum", "value"); err != nil {
-						t.Error(err)
-					}
-				})
-				for range 2 { // A repeated last chunk would precede the second response.
-					server.listener.writeCount.Store(0)
-					if response, actual := server.fetchBody(t, path); !bytes.Equal(actual, expected) || response.Trailer.Get("Checksum") != "value" {
-						t.Fatalf("%s %s: received %d of %d bytes and the trailers %v", scheme, path, len(actual), size, response.Trailer)
-					}
-				}
-				if writeCount := server.listener.writeCount.Load(); scheme == "https" && path == "/" && writeCount != 1 {
-					t.Errorf("a body of %d bytes took %d writes, expected 1", size, writeCount)
-				}
-			}
-		}
-	}
-}

@@ -55,8 +55,6 @@ type response struct {
 	hasDeadline    bool
 	isHeaderEnded  bool
 	isChunked      bool
-	needsLastChunk bool // The next flush ends a chunked body, unless isBodyEnded.
-	isBodyEnded    bool
 	isLast         bool
 	err            error // The first write error.
 }
@@ -196,23 +194,21 @@ func (r *response) flushBuffers(unbuffered []byte, isPrefix bool) error {
 	}
 	output.Write(body)
 	r.buffers.body.Reset()
-	prefixSize := output.Len()
+	if encrypted, isTLS := r.connection.Conn.(*tlsConn); isTLS && isChunk && len(unbuffered) > 0 && encrypted.canJoinWrites() {
+		if r.renewWriteDeadline(); r.err == nil {
+			r.err = encrypted.writeChunk(r.connection.omitSentPrefix(output.Bytes()), unbuffered)
+		}
+		output.Reset()
+		return r.err
+	}
+	if len(unbuffered) > 0 {
+		r.sendBytes(output.Next(output.Len()), true)
+		r.sendBytes(unbuffered, isChunk)
+	}
 	if isChunk {
 		output.WriteString("\r\n")
 	}
-	if r.isChunked && r.needsLastChunk && !r.isBodyEnded {
-		output.Write(r.appendLastChunk(output.AvailableBuffer()))
-	}
-	prefix, suffix := output.Bytes()[:prefixSize], output.Bytes()[prefixSize:]
-	if encrypted, isTLS := r.connection.Conn.(*tlsConn); len(unbuffered) == 0 {
-		r.sendBytes(output.Bytes(), isPrefix)
-	} else if !isTLS || !encrypted.canJoinWrites() {
-		r.sendBytes(prefix, true)
-		r.sendBytes(unbuffered, isChunk)
-		r.sendBytes(suffix, isPrefix)
-	} else if r.renewWriteDeadline(); r.err == nil {
-		r.err = encrypted.writeJoined(r.connection.omitSentPrefix(prefix), unbuffered, suffix)
-	}
+	r.sendBytes(output.Bytes(), isPrefix)
 	output.Reset()
 	return r.err
 }
@@ -255,8 +251,9 @@ func (r *response) finishResponse() bool {
 	if !r.isHeaderEnded && r.declaredLength == unknownLength {
 		r.declaredLength = r.writtenLength
 	}
-	r.needsLastChunk = true
-	_ = r.flushBuffers(nil, false) // The error is in r.err.
+	if r.flushBuffers(nil, false) == nil && r.isChunked {
+		r.sendLastChunk()
+	}
 	responseBufferPool.Put(r.buffers)
 	r.buffers = nil
 	return r.err == nil && !r.isLast && (r.isChunked || r.writtenLength == r.declaredLength)

@@ -81,9 +81,9 @@ func (c *tlsConn) canJoinWrites() bool {
 	return !isWrapped
 }
 
-// writeJoined sends prefix, data and suffix with the system calls that data alone needs.
-func (c *tlsConn) writeJoined(prefix, data, suffix []byte) error {
-	_, err := c.batches.WriteBatches(prefix, data, suffix, c.writeRecords)
+// writeChunk sends the bytes that precede a chunk's data, data and the chunk's end with the system calls that data alone needs.
+func (c *tlsConn) writeChunk(prefix, data []byte) error {
+	_, err := c.batches.WriteBatches(prefix, data, []byte(emptyLine), c.writeRecords)
 	return err
 }
 

@@ -12,10 +12,8 @@ const (
 	// BatchSize is the plaintext that one system call sends. The records fit four offloaded packets of
 	// 64 KiB, and one more record would need a fifth (journal/tls-write-path.md).
 	BatchSize = 15 * MaxRecordSize
-	// maxLastBatchSize lets a short remainder share the previous system call, as in a part of 400 ms at 6 Mbit/s.
-	maxLastBatchSize = BatchSize + BatchSize/2
-	// batchCapacity adds room for record headers, authentication tags, and a prefix of one record.
-	batchCapacity = maxLastBatchSize + maxLastBatchSize/64 + MaxRecordSize
+	// batchCapacity adds room for record headers and authentication tags.
+	batchCapacity = BatchSize + BatchSize/64
 )
 
 // batchBuffers has *[]byte. A Socket holds one only during WriteBatches.
@@ -46,13 +44,12 @@ func (s *Socket) Write(record []byte) (int, error) {
 func (s *Socket) WriteBatches(prefix, plaintext, suffix []byte, encrypt func([]byte) (int, error)) (int, error) {
 	buffer := batchBuffers.Get().(*[]byte)
 	defer batchBuffers.Put(buffer)
-	for offset, size := 0, 0; offset < len(plaintext); offset += size {
+	for offset := 0; offset < len(plaintext); offset += BatchSize {
 		s.beginBatch((*buffer)[:0])
-		pieces := [...][]byte{prefix, plaintext[offset:], suffix}
-		if len(pieces[1]) > maxLastBatchSize {
-			pieces[1], pieces[2] = pieces[1][:BatchSize], nil
+		pieces := [...][]byte{prefix, plaintext[offset:min(offset+BatchSize, len(plaintext))], nil}
+		if prefix = nil; offset+BatchSize >= len(plaintext) {
+			pieces[2] = suffix
 		}
-		prefix, size = nil, len(pieces[1])
 		var encryptErr error
 		for _, piece := range pieces {
 			if len(piece) > 0 && encryptErr == nil {
