@@ -88,6 +88,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
 - [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
+- [parts-cpu](parts-cpu.md): The CPU time of parts
 - [parts-delivery](parts-delivery.md): Publishing and delivering parts
 - [parts-log](parts-log.md): Parts in the log
 - [peer-raid-false-offline](peer-raid-false-offline.md): A 404 in peer-raid
