@@ -34,7 +34,9 @@ or a pause no longer reloads the video, and the page loads no library of 625 KB.
 | 250, which is 233 at 30 frames a second | 496 to 529 | 9 |
 
 400 ms is the longest that meets both targets, and a whole number of frames at the usual rates. The margin then fell to 200 ms, because MediaMTX was only 49 ms slower in that run.
-[parts-log.md](parts-log.md#cost) has the cost at 500 and 250 ms.
+[parts-log.md](parts-log.md#cost) has the cost at 500 and 250 ms. One run of `BenchmarkIngestParts` each, at 100 streams on a server, has 356 writes a second and 0.46 cores for 400 ms, and 286 and 0.42 for 500 ms.
+Its syncs fell from 262 to 237 a second, probably because its parts then arrive in groups of five. Independent streams need up to a quarter more. The CPU time for a viewer at 400 ms was not measured here.
+In the run with 734 ms, MediaMTX's player showed only 6,489 of 18,000 frames, which is not traced.
 
 The change broke two things. The lab took a synthetic part's index modulo the part count with a flag in its top bit, which is right only for a power of two. And video.js failed every join: it starts one
 `PART-HOLD-BACK` before the end of the newest whole segment, and steps back at most one part to a keyframe. 1.5 s had landed in the second part by chance, and 1.2 s lands in the third.
