@@ -57,6 +57,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [independent-check](independent-check.md): An independent check of the promises
 - [independent-recovery-test](independent-recovery-test.md): An independent test of the restore, the key table and the leases
 - [independent-test-of-parts](independent-test-of-parts.md): An independent test of parts and their crossings
+- [independent-test-of-renditions-and-site-api](independent-test-of-renditions-and-site-api.md): An independent test of renditions and the site API
 - [ingest-throughput](ingest-throughput.md): Ingest throughput
 - [ingress-at-500-streams](ingress-at-500-streams.md): The ingress at 500 streams
 - [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
