@@ -43,7 +43,7 @@ func (m *member) ListSentRates() api.SentRates { return *m.traffic.rates.Load() 
 
 func classifyProtocol(protocol string) api.TrafficClass {
 	switch {
-	case protocol == "ingest-save":
+	case strings.HasPrefix(protocol, "ingest-save"):
 		return api.TrafficSave
 	case protocol == "replica-segments":
 		return api.TrafficCopy

@@ -42,10 +42,10 @@ func (s *Service) sendMessage(to cluster.NodeID, message *logpb.Message, payload
 	var messenger *peer.Messenger
 	switch message.Kind.(type) {
 	case *logpb.Message_Append, *logpb.Message_TailReport:
-		messenger = s.saves
+		messenger = s.getSaveMessenger(message.Stream)
 	case *logpb.Message_Prepare:
 		// The copy on the save connection opens it. The other does not wait behind segment bodies.
-		if messenger = s.saves; len(payload) == 0 {
+		if messenger = s.getSaveMessenger(message.Stream); len(payload) == 0 {
 			s.control.SendMessage(to, message, nil)
 		}
 	case *logpb.Message_Fetch, *logpb.Message_Fetched:

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -117,8 +118,8 @@ type Service struct {
 	takedowns    sync.Map // Stream name to metadata.Takedown.
 
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
-	control, saves *peer.Messenger
-	repairs        []*peer.Messenger
+	control        *peer.Messenger
+	saves, repairs []*peer.Messenger
 	rpcServer      *grpc.Server
 	rpcListener    net.Listener
 
@@ -180,11 +181,8 @@ func New(options Options) (*Service, error) {
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
-	s.saves = peer.NewMessenger(options.Network, "ingest-save", receiver{s, false})
-	s.repairs = []*peer.Messenger{peer.NewMessenger(options.Network, "ingest-repair", repairReceiver{receiver{service: s}})}
-	for index := 1; index < ownership.RepairConnectionCount; index++ {
-		s.repairs = append(s.repairs, peer.NewMessenger(options.Network, fmt.Sprint("ingest-repair-", index), repairReceiver{receiver{service: s}}))
-	}
+	s.saves = newMessengers(options.Network, "ingest-save", saveConnectionCount, receiver{s, false})
+	s.repairs = newMessengers(options.Network, "ingest-repair", ownership.RepairConnectionCount, repairReceiver{receiver{service: s}})
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
@@ -224,7 +222,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return s.fetchReporter.Run(s.lifetime) })
 	go s.options.Log.ScrubEntries(ctx, s.reportRead) // Outside group, because a stalled disk must not delay the return.
-	for _, messenger := range append([]*peer.Messenger{s.control, s.saves}, s.repairs...) {
+	for _, messenger := range slices.Concat([]*peer.Messenger{s.control}, s.saves, s.repairs) {
 		group.Go(func() error { return messenger.Run(ctx) })
 	}
 	group.Go(func() error {
