@@ -12,8 +12,17 @@ import (
 	"bitlark.example/bitlark/internal/ingest"
 )
 
-// Each connection has a maximum rate, as with a full TCP window on a long path. The streams need 1.6 times that rate.
 func TestSavesOfOnePairExceedTheRateOfOneConnection(t *testing.T) {
+	expectTimelySavesOnLimitedConnections(t, 0)
+}
+
+func TestForwardedUploadsOfOnePairExceedTheRateOfOneConnection(t *testing.T) {
+	expectTimelySavesOnLimitedConnections(t, 1)
+}
+
+// expectTimelySavesOnLimitedConnections uploads at the server with entryIndex, while server 0 owns all streams.
+// Each connection has a maximum rate, as with a full TCP window on a long path. The streams need 1.6 times that rate.
+func expectTimelySavesOnLimitedConnections(t *testing.T, entryIndex int) {
 	const (
 		streamCount, segmentCount = 32, 15
 		segmentDuration           = 8 * time.Second
@@ -36,7 +45,7 @@ func TestSavesOfOnePairExceedTheRateOfOneConnection(t *testing.T) {
 						Stream: fmt.Sprint("stream-0-", streamIndex), Key: testKey, BroadcastID: "a", Index: uint64(index),
 						Duration: segmentDuration, Body: make([]byte, testMaxSegmentBytes),
 					}
-					_, err := c.servers[0].UploadSegment(t.Context(), upload)
+					_, err := c.servers[entryIndex].UploadSegment(t.Context(), upload)
 					if delay := time.Since(dueAt); err != nil || delay >= 2*time.Second {
 						t.Errorf("upload %d of %s returned %v after %v, expected nil within 2s", index, upload.Stream, err, delay)
 						return

@@ -36,22 +36,28 @@ func listServerOptions() []grpc.ServerOption {
 	}
 }
 
-// holderPool keeps one lazily connecting client for each server.
+// connectionKey has an index above 0 only for forwarded uploads.
+type connectionKey struct {
+	id    cluster.NodeID
+	index uint32
+}
+
+// holderPool keeps one lazily connecting client for each connectionKey.
 type holderPool struct {
 	network *peer.Network
 	self    cluster.NodeID
 	local   holder
 
 	mu          sync.Mutex // Guards connections, which is nil after closeConnections.
-	connections map[cluster.NodeID]*grpc.ClientConn
+	connections map[connectionKey]*grpc.ClientConn
 }
 
 func newHolderPool(network *peer.Network, self cluster.NodeID, local holder) *holderPool {
-	return &holderPool{network: network, self: self, local: local, connections: make(map[cluster.NodeID]*grpc.ClientConn)}
+	return &holderPool{network: network, self: self, local: local, connections: make(map[connectionKey]*grpc.ClientConn)}
 }
 
-func (p *holderPool) getHolder(id cluster.NodeID) (holder, error) {
-	if id == p.self {
+func (p *holderPool) getHolder(key connectionKey) (holder, error) {
+	if key.id == p.self {
 		return p.local, nil
 	}
 	p.mu.Lock()
@@ -59,18 +65,18 @@ func (p *holderPool) getHolder(id cluster.NodeID) (holder, error) {
 	if p.connections == nil {
 		return nil, errStopped
 	}
-	if p.connections[id] == nil {
-		connection, err := p.network.DialGRPC(id, holderProtocol,
+	if p.connections[key] == nil {
+		connection, err := p.network.DialGRPC(key.id, holderProtocol,
 			grpc.WithIdleTimeout(holderIdleTimeout),
 			grpc.WithInitialWindowSize(flowControlWindow),
 			grpc.WithInitialConnWindowSize(flowControlWindow),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(peer.MaxMessageBytes)))
 		if err != nil {
-			return nil, fmt.Errorf("create client of server %q: %w", id, err)
+			return nil, fmt.Errorf("create client of server %q: %w", key.id, err)
 		}
-		p.connections[id] = connection
+		p.connections[key] = connection
 	}
-	return logpb.NewHolderClient(p.connections[id]), nil
+	return logpb.NewHolderClient(p.connections[key]), nil
 }
 
 func (p *holderPool) closeConnections() {
@@ -88,7 +94,11 @@ func callHolder[Request, Response any](
 	ctx context.Context, pool *holderPool, id string,
 	method func(holder, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request,
 ) (*Response, error) {
-	target, err := pool.getHolder(cluster.NodeID(id))
+	key := connectionKey{id: cluster.NodeID(id)}
+	if upload, isUpload := any(request).(*logpb.SubmitRequest); isUpload {
+		key.index = computeConnectionIndex(upload.Stream)
+	}
+	target, err := pool.getHolder(key)
 	if err != nil {
 		return nil, err
 	}
