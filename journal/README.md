@@ -131,6 +131,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [rolling-restart](rolling-restart.md): Restarting a fleet in batches
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
+- [save-connections](save-connections.md): Four connections for the saves of a pair
 - [scale-after-the-redesign](scale-after-the-redesign.md): Scale after the redesign
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
