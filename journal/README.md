@@ -32,6 +32,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [directory-at-full-scale](directory-at-full-scale.md): A directory node at full scale
 - [disk-faults](disk-faults.md): A faulty disk is named
 - [displaced-priority](displaced-priority.md): Displaced viewers outrank new ones on a full fleet
+- [duplicates-and-a-single-voter](duplicates-and-a-single-voter.md): Duplicates of both holders wait for a single voter
 - [duplicates-of-both-holders](duplicates-of-both-holders.md): Two restarts are no proof
 - [egress-scheduler](egress-scheduler.md): Egress scheduler
 - [etcd-access](etcd-access.md): How nodes use etcd

@@ -14,5 +14,5 @@ The segment log has a lock that the kernel grants to one process. `boots.json` l
 
 **Cost.** After a reboot or the loss of both disks, a stream waits 10 s and for half of its voters. If more of them never return, the operator must remove them; the 503 says so. On macOS, which has no such boot ID, each restart waits.
 
-**Remainders.** A pair with fewer than two voters needs no votes, so nothing excludes it. A virtual machine that is cloned with its memory has the same lock.
+**Remainders.** A pair with fewer than two voters needs no votes, so nothing excludes it ([since changed for one voter](duplicates-and-a-single-voter.md)). A virtual machine that is cloned with its memory has the same lock.
 The confirmation of a revocation still tolerates duplicates in only one failure domain.

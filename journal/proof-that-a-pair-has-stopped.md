@@ -56,3 +56,4 @@ Tolerating duplicates in k domains would need k more votes, and would delay each
 
 With one voter, that voter needs no duplicate. Put it beside etcd and the copies of both holders. That side observes a reboot of both holders, and must recover.
 The pair observes the loss of etcd and of one failure domain, through which it must keep saving.
+If that voter reaches a holder, [there is one owner](duplicates-and-a-single-voter.md).

@@ -99,7 +99,7 @@ Another independent, model-run review, of each change to the fault model since t
 | Limit | Verdict |
 |---|---|
 | A late ffmpeg file | Holds for over 2 s after its successor, with promises 3 and 6 as premises. **The code itself exceeds promise 6,** which is now a known issue |
-| One voter | **Proved only if the voter is on the duplicates' side.** The other case is now a known issue |
+| One voter | **Proved only if the voter is on the duplicates' side.** The other case became a known issue, and [is fixed](duplicates-and-a-single-voter.md) |
 | Unchecked sections | **Not proved for wrong keys.** Now a known issue |
 | A late file of another variant | Holds: every rule errs for one of the two senders. That a skip of up to four files is accepted is a choice |
 | Two processes with one run name | Holds. A request also has a source address, but two processes can share that |

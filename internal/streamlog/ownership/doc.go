@@ -29,7 +29,7 @@
 //  4. An upload has one number. While an unresolved range may contain the upload, its retry gets 503.
 //  5. At most one pair saves. A pair needs a holder's lease or a quorum of the record's voters (isolation.go).
 //     A jump needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each holder.
-//     Two restarts suffice only if one proves the end of its predecessor, or the record has too few voters (duplicates.go).
+//     Two restarts suffice only if one proves the end of its predecessor, or the record has no voter (duplicates.go).
 //  6. Silence, a refused connection and a single new process prove no stop. A timeout can start a sealed takeover,
 //     which is safe whether or not the partner runs.
 //  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go).
@@ -103,6 +103,8 @@
 //     start and its last vote for the pair.
 //   - Quorum for the pair: One more than the rest: 4 of 6, 3 of 4 or 5, 2 of 3, 1 of 2. With fewer than two voters,
 //     none.
+//   - Single voter: Permits no jump over unresponsive holders. New processes of both holders need its vote, and its
+//     refusal makes a holder seal the epoch.
 //   - Restarted voters: Vote only for a jump. One such vote is discounted, as it may be a duplicate's.
 //   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A jump needs both
 //     sets until the backup knows the new one.

@@ -8,12 +8,11 @@ import (
 )
 
 // mayHoldersBeDuplicates reports whether new processes of both holders have answered, and only the voters can exclude that
-// their predecessors still save. A pair with too few voters for a jump needs no votes, so those exclude nothing.
+// their predecessors still save. A record without voters has no such evidence to wait for.
 func (rc *recoverer) mayHoldersBeDuplicates() bool {
 	record, evidence := rc.stream.record, rc.recovery
 	hasAnswered := func(id cluster.NodeID) bool { return evidence.tailReports[id] != nil || evidence.unreadableTails[id] }
-	return !evidence.hasStopProof && hasAnswered(record.Owner.ID) && hasAnswered(record.Backup.ID) &&
-		record.JumpQuorum > 0 && len(record.Voters) >= record.JumpQuorum && len(record.PreviousVoters) >= record.PreviousJumpQuorum
+	return !evidence.hasStopProof && hasAnswered(record.Owner.ID) && hasAnswered(record.Backup.ID) && len(record.Voters) > 0
 }
 
 // haveVotersExcludedPair counts a removed voter as a vote, which is the operator's step if too few voters return.
@@ -22,7 +21,23 @@ func (rc *recoverer) haveVotersExcludedPair() bool {
 	for _, voter := range rc.listRemovedVoters() {
 		evidence.Votes[voter] = true
 	}
-	return s.node.now.Sub(rc.recovery.silentSince) >= jumpDelay && !rc.hasRunningHolder() && evidence.hasQuorum(s.record)
+	return s.node.now.Sub(rc.recovery.silentSince) >= jumpDelay && !rc.hasRunningHolder() &&
+		evidence.hasRestartQuorum(s.record, s.record.Voters, s.record.JumpQuorum) &&
+		evidence.hasRestartQuorum(s.record, s.record.PreviousVoters, s.record.PreviousJumpQuorum)
+}
+
+// hasRestartQuorum reports whether voters permit new processes of both holders to close the epoch. A single voter
+// suffices, also after its own restart: a discount of that vote would block the recovery from a power failure.
+func (e StopEvidence) hasRestartQuorum(record metadata.StreamRecord, voters []metadata.Holder, jumpQuorum int) bool {
+	if len(voters) != 1 {
+		return e.countVotes(record, voters) >= min(jumpQuorum, len(voters))
+	}
+	for process := range e.Votes {
+		if process.ID == voters[0].ID {
+			return true
+		}
+	}
+	return false
 }
 
 // listRemovedVoters returns the voters that the roster lacks. The swap verifies their removal.

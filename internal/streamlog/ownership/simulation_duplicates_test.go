@@ -11,7 +11,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // newDomainSimulation distributes the servers round-robin over domainCount failure domains, and those over the regions.
@@ -145,6 +144,7 @@ func TestDuplicatesOfBothHoldersWaitForTheOnlyVoter(t *testing.T) {
 	sim.startBroadcaster(0, false)
 	sim.runFor(10 * time.Second)
 	holders, partitioned := sim.listHolders(), slices.Clone(sim.servers)
+	voter := sim.listOtherServers(holders...)[0]
 	for _, s := range partitioned {
 		s.metadataCutUntil = sim.now.Add(time.Hour)
 	}
@@ -154,12 +154,71 @@ func TestDuplicatesOfBothHoldersWaitForTheOnlyVoter(t *testing.T) {
 	sim.runFor(time.Minute)
 	sim.requireNoViolation(t)
 	sim.startDuplicate(holders[1], partitioned, maps.Clone(holders[1].disk))
-	sim.runFor(time.Minute)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if sim.violation != nil {
-			t.Errorf("violation = %v, expected that the duplicates wait for the voter or its removal", sim.violation)
-		}
-	})
+	epoch := sim.record.Epoch
+	sim.expectSaves(time.Minute)
+	sim.requireNoViolation(t)
+	problem := sim.listHolders()[0].node.ExplainBlockedRecovery(streamName)
+	if sim.record.Epoch != epoch || problem == nil || !strings.Contains(problem.Detail, string(voter.member.ID)) || !strings.Contains(problem.Detail, "bitlark remove") {
+		t.Errorf("problem = %v with record %+v, expected no new epoch, and the advice to start or remove the voter", problem, sim.record)
+	}
+}
+
+// The simulated voter has one route for each ID, so the test makes the duplicates' request itself.
+func TestPairWithoutALeaseStopsBeforeItsOnlyVoterVotesForAJump(t *testing.T) {
+	for name, disconnected := range map[string][]int{"both holders": nil, "only the owner": {1}, "only the backup": {0}} {
+		t.Run("voter reaches "+name, func(t *testing.T) {
+			sim := newDomainSimulation(1, 1, 3, 3)
+			sim.startBroadcaster(0, false)
+			sim.runFor(10 * time.Second)
+			holders, until := sim.listHolders(), sim.now.Add(time.Hour)
+			voter := sim.listOtherServers(holders...)[0]
+			for _, s := range sim.servers {
+				s.metadataCutUntil = until
+			}
+			for _, index := range disconnected {
+				sim.cutLinks([]*server{voter}, holders[index:index+1], until)
+			}
+			sim.broadcasters[0].side = holders[:1]
+			sim.expectSaves(30 * time.Second)
+			for !voter.node.VoteForJump(sim.now, streamName, sim.record.Epoch) {
+				sim.runFor(100 * time.Millisecond)
+			}
+			votedAt := sim.now
+			if sim.runFor(30 * time.Second); sim.acknowledgedAt.After(votedAt) {
+				t.Errorf("last acknowledgement %v after the vote, expected none", sim.acknowledgedAt.Sub(votedAt))
+			}
+			sim.requireNoViolation(t)
+		})
+	}
+}
+
+func TestRebootOfBothHoldersNeedsTheOnlyVoterOrItsRemoval(t *testing.T) {
+	for name, voterDowntime := range map[string]time.Duration{"running": 0, "rebooted": time.Second, "removed": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			sim := startIdleBroadcastOn(t, newSimulation(1, 1, 3))
+			holders, epoch := sim.listHolders(), sim.record.Epoch
+			voter := sim.listOtherServers(holders...)[0]
+			holders[0].isNewMachine, holders[1].isNewMachine, voter.isNewMachine = true, true, true
+			if voterDowntime > 0 {
+				voter.killProcess(voterDowntime)
+			}
+			sim.restartHolders(time.Second)
+			sim.runFor(14 * time.Second)
+			if name == "removed" {
+				if sim.runFor(time.Minute); sim.record.Epoch != epoch {
+					t.Fatalf("epoch = %d before the removal of the voter, expected %d", sim.record.Epoch, epoch)
+				}
+				sim.roster = cluster.NewRoster([]cluster.Member{holders[0].member, holders[1].member})
+				sim.runFor(10 * time.Second)
+			}
+			if sim.record.Epoch == epoch {
+				t.Errorf("epoch = %d, expected a new one", epoch)
+			} else if outcome := sim.waitForOutcome(holders[0].submitRequest(newRequest("a", 1))); !outcome.Created && name != "removed" {
+				t.Errorf("upload after 14 s = %+v, expected the broadcast to continue", outcome)
+			}
+			sim.requireNoViolation(t)
+		})
+	}
 }
 
 func TestRebootOfBothHoldersNeedsTheVotersAndARestartDoesNot(t *testing.T) {

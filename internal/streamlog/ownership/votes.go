@@ -64,9 +64,13 @@ func (n *Node) voteForPair(request *logpb.StreamEpoch) *logpb.PairVote {
 	return &logpb.PairVote{Stream: request.Stream, Epoch: request.Epoch, Granted: isGranted}
 }
 
-// handlePairVote ignores a restarted voter, which has forgotten its votes for jumps.
+// handlePairVote ignores a restarted voter, which has forgotten its votes for jumps. A pair with a single voter
+// needs no vote, so that it outlasts that voter. It therefore seals the epoch if any process of that voter refuses.
 func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.PairVote, sentAt time.Time) {
 	index, quorum := slices.Index(d.stream.record.Voters, voter), countPairQuorum(d.stream.record)
+	if quorum <= 0 && !vote.Granted && slices.Contains(listHolderIDs(d.stream.record.Voters), voter.ID) && d.stream.isOpen() {
+		d.stream.sealEpoch(ReasonFailover)
+	}
 	if index < 0 || quorum <= 0 {
 		return
 	}
@@ -84,7 +88,7 @@ func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.Pair
 func (rc *recoverer) requestJumpVotes() {
 	s := rc.stream
 	r, now := rc.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || (len(r.tailReports) > 1 && !rc.mayHoldersBeDuplicates()) || rc.hasRunningHolder() {
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || !rc.needsJumpVotes() || rc.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
@@ -94,6 +98,13 @@ func (rc *recoverer) requestJumpVotes() {
 			s.sendMessage(voter.ID, &logpb.Message{Kind: &logpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
 		}
 	}
+}
+
+// needsJumpVotes reports whether votes can close the epoch. A request in any other case could only stop a running pair.
+func (rc *recoverer) needsJumpVotes() bool {
+	record := rc.stream.record
+	canReachQuorum := len(record.Voters) >= record.JumpQuorum && len(record.PreviousVoters) >= record.PreviousJumpQuorum
+	return rc.mayHoldersBeDuplicates() || (canReachQuorum && len(rc.recovery.tailReports) < 2)
 }
 
 // voteForJump ends the votes for the pair of epoch, and reports whether the last one has expired. It assumes that an
