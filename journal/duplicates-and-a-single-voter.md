@@ -22,3 +22,6 @@ A restarted single voter is not discounted, even in a holder's failure domain. A
 
 **Remainders.** A voter that reaches the duplicates and neither holder is [the limit](proof-that-a-pair-has-stopped.md#limit).
 A record without voters has nothing to wait for. That includes three servers, once the owner has dropped a voter whose lease expired.
+
+**Changed test.** `TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart` uploaded 8 s after both holders had lost their disks, which now gets 503. Its two cases with an upload wait 10 s longer before it.
+The assertions are the same, and it still fails unless the witness has an entry before its second restart. A reader who had not written the fix checked that.

@@ -45,6 +45,7 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 			if sim.runFor(5 * time.Second); test.broadcastID == "" {
 				formerHolder.startProcess()
 			} else {
+				sim.runFor(10 * time.Second) // Holders with empty disks wait that long for their voter.
 				saveUpload(test.broadcastID, test.index)
 			}
 			if sim.runFor(10 * time.Second); len(witnesses[0].disk) == 0 {
