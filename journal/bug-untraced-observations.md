@@ -144,7 +144,9 @@ The checker at c0ef4fe covers about four fifths of the promises, many only in pa
 | 3 and 24 of 585 joins refused after the loss of a region, where the simulator refuses none | [Standbys](shared-standbys.md). [Traced and fixed](failure-traces.md) |
 | Later first saves, and 2 dropped uploads, after a restart of all nodes | [Recovery](recovery-order.md). [Traced, and narrowed](failure-traces.md) |
 | On an overloaded host, `TestRestoreBeforeAnyServerRunsKeepsNumbers` and `TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes` each got 200 for an upload that expects 201 | Once each. A retry after a 503 whose save had succeeded would explain it |
-| With `--parts` on three servers, `faults/renditions.yaml` has saves of over 2 s for 25 s after its second kill, and about 30 dropped uploads | Three of three runs. [Figures](renditions-playback.md#measurements) |
+| With `--parts` on three servers, `faults/renditions.yaml` has saves of over 2 s for 25 s after its second kill, and about 30 dropped uploads | Three of three runs. [Traced and fixed](save-connections.md) |
+| After a new broadcast: the default rendition instead of a lower one, four times with a server down; hls.js stopped for 18 s, once. A rewound watch page stalled for 70 s, once | [The independent test](independent-test-of-renditions-and-site-api.md) |
+| One SRT connection of 500 closed in a benchmark on an oversubscribed host | Once in three runs |
 
 ## The reproductions
 

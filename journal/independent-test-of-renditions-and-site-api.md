@@ -59,7 +59,7 @@ Not tried: RTMP multitrack, renewal of signatures, S3, usage under faults, and r
 - Old disks on both holders at once gave one index two numbers, twice. That is the loss of both copies.
 - Four times, at a new broadcast while a server was down, Go viewers got the default rendition instead of their lower one, with the right name and only briefly.
   `followRendition` keeps the slot's rendition if it cannot acquire the other, which would explain it. The manual states that only for a rise.
-- `blackbox local --parts` with seed 4102 exits 1 in a restart of all nodes with a loss of etcd's data. A starting node answered 34 leaves with 503, where the API has only 204.
+- `blackbox local --parts` with seed 4102 exits 1 in a restart of all nodes with a loss of etcd's data. A starting node answered 34 leaves with 503, where the API has only 204. A starting server now answers the leave of its own former viewer with 204; the seed was not run again.
   And 18 parts were dropped until the restore, a known issue that the check excuses only for whole segments. The checker is unchanged.
 - hls.js stops while a later broadcast has only audio. In one of two runs it also stopped for 18 s after a new broadcast, in a test whose renditions had ended at different lengths.
 - Once, a rewound watch page at the end of the window stayed at "Buffering" for 70 s after a new broadcast. Three further runs did not repeat that. It may be break 11.

@@ -7,6 +7,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/recovery"
@@ -17,6 +18,7 @@ import (
 // startGate answers the requests that reach a node before its services are ready.
 type startGate struct {
 	next     http.Handler
+	selfID   cluster.NodeID
 	signer   *token.Signer
 	cpuQueue *cpu.Queue
 	// ready is closed once next can answer. etcd is empty from the closing of uninitialized to that of joined.
@@ -25,7 +27,7 @@ type startGate struct {
 }
 
 func (m *member) newStartGate(next http.Handler) *startGate {
-	gate := &startGate{next: next, signer: m.signer, cpuQueue: m.cpuQueue, ready: make(chan struct{})}
+	gate := &startGate{next: next, selfID: m.self.ID, signer: m.signer, cpuQueue: m.cpuQueue, ready: make(chan struct{})}
 	gate.uninitialized, gate.joined = m.metadata.GetInitializationChannels()
 	return gate
 }
@@ -40,7 +42,7 @@ func (g *startGate) waitForAnswer(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// ServeHTTP holds a resume, whose viewer would otherwise ask every second. Any other client gets 503 at once.
+// ServeHTTP holds a resume, whose viewer would otherwise ask every second. A leave gets 204, and any other request 503, at once.
 func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if notify.IsClosed(g.ready) {
 		g.next.ServeHTTP(writer, request)
@@ -50,7 +52,12 @@ func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	if !notify.IsClosed(g.uninitialized) || notify.IsClosed(g.joined) {
 		refusal = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the node is starting").WithRetryAfter(timeouts.ResumeAllowance)
 	}
-	if _, err := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()); err == nil {
+	if claims, err := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()); err == nil {
+		if request.Method == http.MethodDelete && claims.Server == g.selfID { // The slot has ended with the former process.
+			api.SetPlaybackHeaders(writer.Header())
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
 		if g.cpuQueue.RecordResume(); api.AcceptsProcessing(request) {
 			_ = timing.WaitForChange(request.Context(), g.ready, timeouts.HoldTime) // After a disconnect, the refusal is discarded.
 			if notify.IsClosed(g.ready) {

@@ -11,6 +11,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/transport/credentials"
@@ -58,5 +59,21 @@ func TestStartingNodeHoldsOnlyResumesThatAcceptAnInterimResponse(t *testing.T) {
 				t.Errorf("%s: headers = %v, expected a renewed token exactly in the refusal of a resume", name, actual.Header())
 			}
 		})
+	}
+}
+
+func TestStartingServerConfirmsALeaveOfItsFormerViewer(t *testing.T) {
+	signer, err := token.NewClusterSigner(credentials.Secrets{[]byte("a secret of sufficient length for the test")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	gate := &startGate{selfID: "a", signer: signer, cpuQueue: cpu.NewQueue(), ready: make(chan struct{})}
+	for server, expected := range map[cluster.NodeID]int{"a": http.StatusNoContent, "b": http.StatusServiceUnavailable} {
+		signed := signer.SignToken(token.Claims{ViewerID: 1, Stream: "chess", Server: server, ExpiresAt: time.Now().Add(token.Lifetime)})
+		actual := httptest.NewRecorder()
+		gate.ServeHTTP(actual, httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/streams/chess/live?"+api.QueryToken+"="+signed, nil))
+		if actual.Code != expected {
+			t.Errorf("status for a slot at %s = %d, expected %d", server, actual.Code, expected)
+		}
 	}
 }
