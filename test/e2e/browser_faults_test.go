@@ -284,6 +284,8 @@ func TestWatchPagePlaysUpToAChangeOfTracksAndBeyond(t *testing.T) {
 		setInterval(() => window.hasFailed ||= (bufferingSeconds = document.querySelector("#status").textContent === "Buffering" ? bufferingSeconds + 1 : 0) > 6, 1000);
 	}`)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`document.querySelector("video").webkitAudioDecodedByteCount > 0`, chromedp.WithPollingTimeout(progressTimeout)))
+	// The notice of the first broadcast remains until the page's next refresh.
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`!document.querySelector("#notice").textContent.includes("No sound")`, chromedp.WithPollingTimeout(progressTimeout)))
 	page.waitForText("#notice", "No sound")
 	if hasFailed := runInWindow(page.browserWindow, chromedp.Evaluate[bool]("window.hasFailed === true")); hasFailed || page.getPlayedTime() < 15*time.Second {
 		t.Errorf("the page has played %v of the 20 s before the second change; error or stall shown: %t", page.getPlayedTime(), hasFailed)

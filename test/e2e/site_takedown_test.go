@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,7 +35,8 @@ func waitForStatus(t *testing.T, expected int, method, url, key, body string) (c
 func openMediaPlaylist(t *testing.T, entryURL string) string {
 	t.Helper()
 	lines := strings.Fields(string(waitForStatus(t, http.StatusOK, http.MethodGet, entryURL, "", "")))
-	return lines[len(lines)-1]
+	urls := slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "#") })
+	return urls[len(urls)-1]
 }
 
 func waitForUploadStatus(t *testing.T, c *testcluster.Cluster, expected int, stream, key, broadcastID string, index int) {
