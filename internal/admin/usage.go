@@ -82,12 +82,8 @@ func newMinuteHandler[Result any](readMinute func(context.Context, time.Time) (R
 }
 
 func parseMinute(request *http.Request) (time.Time, error) {
-	text := request.URL.Query().Get(api.QueryMinute)
-	instant, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return time.Time{}, api.NewInvalidRequest("%s is %.40q, expected an RFC 3339 time such as 2030-01-31T12:00:00Z, with any + written as %%2B", api.QueryMinute, text)
-	}
-	return instant.Truncate(time.Minute).UTC(), nil
+	instant, err := api.ParseQueryTime(request.URL.Query(), api.QueryMinute)
+	return instant.Truncate(time.Minute).UTC(), err
 }
 
 func (s *Service) listUsage(request *http.Request) (api.UsagePage, error) {

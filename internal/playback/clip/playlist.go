@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -46,22 +45,13 @@ func (s *service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 
 // parseRange returns a zero end if query has none.
 func parseRange(query url.Values) (start, end time.Time, err error) {
-	if start, err = parseTime(query, api.QueryStart); err != nil || !query.Has(api.QueryEnd) {
+	if start, err = api.ParseQueryTime(query, api.QueryStart); err != nil || !query.Has(api.QueryEnd) {
 		return start, end, err
 	}
-	if end, err = parseTime(query, api.QueryEnd); err == nil && !end.After(start) {
+	if end, err = api.ParseQueryTime(query, api.QueryEnd); err == nil && !end.After(start) {
 		err = api.NewInvalidRequest("end is %q, expected a time after start %q", query.Get(api.QueryEnd), query.Get(api.QueryStart))
 	}
 	return start, end, err
-}
-
-// parseTime also accepts the plus sign of an offset unescaped, which a query decodes as a space.
-func parseTime(query url.Values, name string) (time.Time, error) {
-	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(query.Get(name), " ", "+")))
-	if err != nil {
-		return parsed, api.NewInvalidRequest("%s is %.80q, expected a time in RFC 3339 such as 2027-01-09T20:16:27.424Z", name, query.Get(name))
-	}
-	return parsed, nil
 }
 
 // selectLastContainer omits the segments before the last change of container, because no tag ends EXT-X-MAP.

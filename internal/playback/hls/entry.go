@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery"
+	"bitlark.example/bitlark/internal/media/vod"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -70,7 +71,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 		path.viewerID = claims.ViewerID
 		s.catalog.beginSession(path)
 		variants, backups := s.catalog.listVariants(path.key, viewer.Rendition, snapshot, infos), s.selectBackupPathways(request, path, claims)
-		writeDocument(writer, playlistContentType, formatMultivariantPlaylist(pathway{s.options.Self.PublicURL, path}, variants, backups))
+		writeDocument(writer, vod.ContentType, formatMultivariantPlaylist(pathway{s.options.Self.PublicURL, path}, variants, backups))
 		return nil
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/vod"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -351,7 +352,7 @@ func FuzzSessionPath(f *testing.F) {
 		switch response.Header().Get("Content-Type") {
 		case "application/json", "application/problem+json":
 			isValid = json.Valid(response.Body.Bytes())
-		case playlistContentType:
+		case vod.ContentType:
 			isValid = new(playlist.Media).Unmarshal(response.Body.Bytes()) == nil
 		}
 		if !isValid || response.Code >= http.StatusInternalServerError {

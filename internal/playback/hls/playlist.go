@@ -3,23 +3,21 @@ package hls
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/vod"
 	"bitlark.example/bitlark/internal/segment"
 )
 
 const (
-	playlistContentType  = "application/vnd.apple.mpegurl"
 	initializationPrefix = "init-"
 	programTimeLayout    = "2006-01-02T15:04:05.000Z"
 	initialPathway       = "initial"
 )
 
 func isMP4(info segment.Info) bool {
-	return strings.HasPrefix(info.ContentType, media.ContentTypeMP4)
+	return vod.IsMP4(info.ContentType)
 }
 
 // fileNames has what surrounds the numbers in the URIs of one media playlist.

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/media/vod"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
@@ -195,6 +196,6 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	canBlockReload := path.targetDuration == 0 && !isSwitchDue
-	writeDocument(writer, playlistContentType, s.catalog.formatSharedPlaylist(path, listed, canBlockReload))
+	writeDocument(writer, vod.ContentType, s.catalog.formatSharedPlaylist(path, listed, canBlockReload))
 	return nil
 }
