@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -96,9 +99,13 @@ type partsRun struct {
 
 // publishParts publishes count parts in real time. prepare may change each one, and the cluster, just before it is ready.
 func publishParts(t *testing.T, count int, saveTime time.Duration, prepare func(run *partsRun, position int, part *Part)) *partsRun {
+	return publishPartsAt(t, buildBaseURLs("owner", "backup"), count, saveTime, prepare)
+}
+
+func publishPartsAt(t *testing.T, urls []string, count int, saveTime time.Duration, prepare func(run *partsRun, position int, part *Part)) *partsRun {
 	run := &partsRun{log: &fakeLog{saveTime: saveTime, keys: map[string]bool{}}}
 	run.transport = &fakeTransport{nodes: map[string]fakeNode{"owner": run.log.handleRequest, "backup": run.log.handleRequest}}
-	publisher, err := NewPublisher(PublisherOptions{URLs: buildBaseURLs("owner", "backup"), Stream: "chess", Key: "secret", Transport: run.transport})
+	publisher, err := NewPublisher(PublisherOptions{URLs: urls, Stream: "chess", Key: "secret", Transport: run.transport})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -182,6 +189,30 @@ func TestPartsFailOverWithTheRequestsOfOneUpload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPartsKeepUpBehindAProxyThatKeepsChoosingAPausedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Uint64
+		run := publishPartsAt(t, buildBaseURLs("owner"), 300, 20*time.Millisecond, func(run *partsRun, position int, _ *Part) {
+			if position == 2 {
+				run.transport.setNode("owner", func(request *http.Request) (*http.Response, error) {
+					if rand.New(rand.NewPCG(1, requestCount.Add(1))).IntN(2) == 0 {
+						return hangRequest(request)
+					}
+					return run.log.handleRequest(request)
+				})
+			}
+		})
+		if run.err != nil {
+			t.Fatal(run.err)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if len(run.failed) > 0 {
+				t.Errorf("%d parts were dropped, expected none", len(run.failed))
+			}
+		})
+	})
 }
 
 func TestPartsContinueAfterARejection(t *testing.T) {

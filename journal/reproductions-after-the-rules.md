@@ -55,3 +55,23 @@ Only the last output line of each case and about 15 scripts were read, so other 
 
 The other two cases of the earlier list, the failed sync and the copied token, passed without a change.
 Two ffmpeg scripts print `restarts detected: 0` from a removed metric; `late-file-restarts-broadcast` decides by the order of the saved files.
+
+## With parts of 400 ms and renditions
+
+At a443d74, with 14 cases at a time on 24 cores, all but four pass.
+
+| Case | Result |
+|---|---|
+| G7, `videojs-never-ends` | Fails, as above |
+| F211, `token-of-dead-server-replayed --variant=copy` | Counted 2 slots in one of two runs, and in one run at 56604d1. Not traced; a planned move's reservation has caused that count before |
+| F406, `small-segment-false-slow-link` | Its set-up timed out in four of five runs, and in two of four at 56604d1. Its client waits 2.9 s, which includes TCP's retransmissions. Not traced |
+| F407, `paused-directory-behind-proxy` | **A loss:** 12 of 22 segments were dropped. It passed once at 56604d1, with parts of 500 ms |
+
+**F407.** nginx gave every third request to the paused node. A part that hangs is hedged after 1 s, and a hedge that hangs is replaced after 2.5 s, so the publisher saves fewer parts than it gets.
+
+| Option | Result |
+|---|---|
+| With a single URL, retry and hedge each part by itself | 7 of 18 segments were still dropped. Not kept |
+| **`least_conn` in the sample** | Three runs lost nothing, and their slowest saves took 108 to 599 ms |
+
+A proxy that keeps choosing a paused node remains a known issue. A name with several addresses is not affected, by reading, because the publisher keeps the connection that answered.
