@@ -163,3 +163,9 @@ That is one run on 6 cores, of 70 servers in 14 regions with 280 streams and 840
 ```sh
 go test ./test/e2e -run - -bench MetadataOutage -benchtime 1x -outage-servers 5 -outage-streams 4 -outage-duration 15s
 ```
+
+## The partition with parts, later
+
+`partition-server` cut to 60 s and its first partition, at scale 0.005 with `--parts --hls-share 0.1`, on 32 idle cores. Three runs at 53bad3e alternated with three at 56604d1.
+Neither commit had a violation, so this cut does not reproduce the drops and does not confirm their fix.
+The partitioned server owns the raid's stream, and the raid's join p99 was 5.0 to 6.2 s, against 4.3 to 5.1 s before. The slowest joins took 11 s at both commits. That is not traced.

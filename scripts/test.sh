@@ -8,8 +8,8 @@ run_directory=$(mktemp -d)
 
 # format_shards PACKAGE COUNT divides the test names of its input among COUNT commands.
 format_shards() {
-  awk -v package="$1" -v count="$2" '{ names[NR % count] = names[NR % count] "|" $0 }
-    END { for (shard in names) print "go test -race -count 1 -timeout 60m " package " -run \"^(" substr(names[shard], 2) ")$\"" }'
+  awk -v package="$1" -v count="$2" -v cores=$(($(nproc) / worker_count)) '{ names[NR % count] = names[NR % count] "|" $0 }
+    END { for (shard in names) print "go test -race -count 1 -timeout 60m -parallel " cores " " package " -run \"^(" substr(names[shard], 2) ")$\"" }'
 }
 
 list_tests() { go test -race -list '^(Test|Fuzz)' "$1" | grep -E '^(Test|Fuzz)'; }

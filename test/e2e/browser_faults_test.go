@@ -79,6 +79,8 @@ func TestWatchPageFollowsItsStreamAfterTheEndOfThePlaylist(t *testing.T) {
 			pages[stream].waitForText("#status", "Waiting for the broadcaster")
 		} else {
 			pages[stream].waitForText("#details", "Server")
+			// A video that has not started is paused already, so the page would not notice the call.
+			runInWindow(pages[stream], chromedp.Poll[bool](`!document.querySelector("video").paused`, chromedp.WithPollingTimeout(progressTimeout)))
 			pages[stream].runScript(`document.querySelector("video").pause()`)
 			pages[stream].waitForText("#status", "Paused")
 		}
