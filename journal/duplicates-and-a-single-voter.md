@@ -24,4 +24,4 @@ A restarted single voter is not discounted, even in a holder's failure domain. A
 A record without voters has nothing to wait for. That includes three servers, once the owner has dropped a voter whose lease expired.
 
 **Changed test.** `TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart` uploaded 8 s after both holders had lost their disks, which now gets 503. Its two cases with an upload wait 10 s longer before it.
-The assertions are the same, and it still fails unless the witness has an entry before its second restart. A reader who had not written the fix checked that.
+The assertions are the same, and it still fails unless the witness has an entry before its second restart. That was checked only by reading, and by the author of this change to the test.
