@@ -88,3 +88,8 @@ From runs 3 and 4, with 18 to 20 servers on each host and one viewer for each st
 Both runs were overloaded, so the ratio of cores is rough. At 120 servers a server already talks to most others, and each pair has up to four protocols.
 At 1,200 it talks to its gateways in 13 regions, its partners, its streams' voters, the sources of its replicas, and the holders that its window fetches have named in the last 10 minutes.
 None of those grows further with the fleet, but a tenth of the fleet is too small to reach them. Closing idle sessions sooner would lower the count, and cost the first copy its warm connection. That was not tried.
+
+## A control run
+
+The runs above leave one question that a single machine cannot answer: are the violations at a tenth of the scale those of the hosts, or a regression since 61c0118?
+The lab of each commit runs `full-scale-host-lost` at scale 0.1 at the same time, on 40 hosts of 6 cores each. If the results differ, the two groups exchange their hosts.
