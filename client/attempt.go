@@ -180,7 +180,7 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 	case v.raid.followed.target != "" && isRefusal:
 		v.revertRaid(false)
 		v.returnToServer(now, max(problem.RetryAfter, timeouts.ResumeAllowance))
-	// Only requests at its server keep the slot. If that server refuses too, it may be cut off, so the policy decides.
+	// Only requests at its server keep the slot. If that server refuses too, it may be partitioned, so the policy decides.
 	case isRefusal && v.hasSourceSlot() && v.policy.HasSlotElsewhere(getOrigin(failed.request.URL)):
 		v.returnToServer(now, max(problem.RetryAfter, timeouts.ResumeAllowance))
 	case errors.Is(err, ErrDigestMismatch):

@@ -88,7 +88,7 @@ func printRestoreResult(result recovery.RestoreResult) {
 		}
 		return
 	}
-	fmt.Printf("The restore has finished. Segment numbers continue above %d.\n", result.NumberFloor)
+	fmt.Printf("The restore has finished. Segment numbers continue above %d.\n", result.MinNumber)
 	if len(result.AmbiguousStreams) > 0 {
 		fmt.Printf("%d streams had different keys of unknown order. Those keys are revoked, so run `bitlark key` for each:\n%s\n",
 			len(result.AmbiguousStreams), strings.Join(result.AmbiguousStreams, "\n"))

@@ -47,7 +47,7 @@
 //     with its voters.
 //   - Each record has the stream's takedown and access, for a group whose members have all missed them.
 //   - The call for a private stream then waits 2.5 s, for which a server may hold a live request.
-//   - A receipt of a restarted server counts, except in one failure domain, whose new processes may be duplicates.
+//   - An acknowledgement of a restarted server counts, except in one failure domain, whose new processes may be duplicates.
 //   - unconfirmed-takedowns/ in etcd names the servers until they have confirmed, so that a repeated call asks the
 //     same ones.
 package access

@@ -18,10 +18,10 @@ type evidence struct {
 	// permitsSaves is true for a change of access, which leaves the broadcast running. Only groups count then.
 	permitsSaves bool
 	roster       *cluster.Roster
-	receipts     map[cluster.NodeID]receipt
+	acks         map[cluster.NodeID]revocationAck
 	// removedIDs are the servers that an operator has declared permanently stopped.
 	removedIDs []cluster.NodeID
-	// areLeasesExpired is true if neither holder process had its etcd lease after receipts were collected.
+	// areLeasesExpired is true if neither holder process had its etcd lease after acknowledgements were collected.
 	areLeasesExpired bool
 }
 
@@ -29,15 +29,15 @@ func (e *evidence) isSufficient() bool {
 	return (e.permitsSaves || e.hasPairStopped()) && !slices.ContainsFunc(e.groups, e.mayRenewLease)
 }
 
-// hasReceipt reports whether process itself has answered.
-func (e *evidence) hasReceipt(process metadata.Holder) bool {
-	answer, found := e.receipts[process.ID]
+// hasAck reports whether process itself has answered.
+func (e *evidence) hasAck(process metadata.Holder) bool {
+	answer, found := e.acks[process.ID]
 	return found && answer.BootID == process.BootID
 }
 
 // hasRestarted reports whether another process has answered with the ID of process.
 func (e *evidence) hasRestarted(process metadata.Holder) bool {
-	answer, found := e.receipts[process.ID]
+	answer, found := e.acks[process.ID]
 	return found && answer.BootID != process.BootID
 }
 
@@ -45,22 +45,22 @@ func (e *evidence) isRemoved(process metadata.Holder) bool {
 	return slices.Contains(e.removedIDs, process.ID)
 }
 
-func (e *evidence) isSilent(process metadata.Holder) bool {
-	_, found := e.receipts[process.ID]
+func (e *evidence) isUnresponsive(process metadata.Holder) bool {
+	_, found := e.acks[process.ID]
 	return !found && !e.isRemoved(process)
 }
 
 // hasPairStopped reports whether the holders can save no further segment with an earlier key. Each save needs both.
 func (e *evidence) hasPairStopped() bool {
 	owner, backup := e.record.Owner, e.record.Backup
-	if e.hasReceipt(owner) || e.hasReceipt(backup) && e.receipts[backup.ID].IsSealed || e.isRemoved(owner) || e.isRemoved(backup) {
+	if e.hasAck(owner) || e.hasAck(backup) && e.acks[backup.ID].IsSealed || e.isRemoved(owner) || e.isRemoved(backup) {
 		return true
 	}
 	proof := ownership.StopEvidence{
 		Votes:            make(map[metadata.Holder]bool),
 		RestartedHolders: map[cluster.NodeID]bool{owner.ID: e.hasRestarted(owner), backup.ID: e.hasRestarted(backup)},
 	}
-	for id, answer := range e.receipts {
+	for id, answer := range e.acks {
 		if answer.HasVoted {
 			proof.Votes[metadata.Holder{ID: id, BootID: answer.BootID}] = true
 		}
@@ -73,7 +73,7 @@ func (e *evidence) hasPairStopped() bool {
 func (e *evidence) mayRenewLease(group metadata.LeaseGroup) bool {
 	return slices.ContainsFunc(e.listFailureDomains(group), func(duplicated []metadata.Holder) bool {
 		isInformed := func(member metadata.Holder) bool {
-			return !e.isSilent(member) && (!e.hasRestarted(member) || !slices.Contains(duplicated, member))
+			return !e.isUnresponsive(member) && (!e.hasRestarted(member) || !slices.Contains(duplicated, member))
 		}
 		return len(slices.DeleteFunc(slices.Clone(group.ListHolders()), isInformed)) > 0 &&
 			len(slices.DeleteFunc(slices.Clone(group.Members), isInformed)) >= group.CountMajority()
@@ -99,7 +99,7 @@ func (e *evidence) listFailureDomains(group metadata.LeaseGroup) [][]metadata.Ho
 	return domains
 }
 
-// listServers returns the processes whose receipts can be evidence, with the partner of each that is or was a holder.
+// listServers returns the processes whose acknowledgements can be evidence, with the partner of each that is or was a holder.
 func (e *evidence) listServers() (processes []metadata.Holder, partners map[cluster.NodeID]cluster.NodeID) {
 	byID, partners := make(map[cluster.NodeID]metadata.Holder), make(map[cluster.NodeID]cluster.NodeID)
 	groups := e.groups
@@ -119,10 +119,10 @@ func (e *evidence) listServers() (processes []metadata.Holder, partners map[clus
 	return processes, partners
 }
 
-func (e *evidence) listSilentIDs() (ids []cluster.NodeID) {
+func (e *evidence) listUnresponsiveIDs() (ids []cluster.NodeID) {
 	processes, _ := e.listServers()
 	for _, process := range processes {
-		if e.isSilent(process) {
+		if e.isUnresponsive(process) {
 			ids = append(ids, process.ID)
 		}
 	}

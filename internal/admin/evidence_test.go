@@ -9,9 +9,9 @@ import (
 )
 
 // buildEvidence returns the evidence of a takedown with one letter of answers for the owner, the backup and each voter:
-// r is a receipt, s a seal, v a vote, n a receipt of a new process, x a removal and - silence. domains has one letter for each too.
+// r is an acknowledgement, s a seal, v a vote, n an acknowledgement of a new process, x a removal and - silence. domains has one letter for each too.
 func buildEvidence(answers, domains string) *evidence {
-	found := &evidence{receipts: make(map[cluster.NodeID]receipt), areLeasesExpired: true}
+	found := &evidence{acks: make(map[cluster.NodeID]revocationAck), areLeasesExpired: true}
 	var processes []metadata.Holder
 	var members []cluster.Member
 	for index, answer := range answers {
@@ -20,14 +20,14 @@ func buildEvidence(answers, domains string) *evidence {
 		members = append(members, cluster.Member{ID: id, Role: cluster.RoleServer, FailureDomain: domains[index : index+1]})
 		switch answer {
 		case 'r', 's', 'v':
-			found.receipts[id] = receipt{BootID: 1, IsSealed: answer == 's', HasVoted: answer == 'v'}
+			found.acks[id] = revocationAck{BootID: 1, IsSealed: answer == 's', HasVoted: answer == 'v'}
 		case 'n':
-			found.receipts[id] = receipt{BootID: 2}
+			found.acks[id] = revocationAck{BootID: 2}
 		case 'x':
 			found.removedIDs = append(found.removedIDs, id)
 		}
 	}
-	found.record = metadata.StreamRecord{Owner: processes[0], Backup: processes[1], Voters: processes[2:], JumpQuorum: max((len(answers)-1)/2, 2)}
+	found.record = metadata.StreamRecord{Owner: processes[0], Backup: processes[1], Voters: processes[2:], ForcedFailoverQuorum: max((len(answers)-1)/2, 2)}
 	found.roster, found.groups = cluster.NewRoster(members), found.record.ListLeaseGroups()
 	return found
 }
@@ -65,11 +65,11 @@ func TestNewProcessesOfOneFailureDomainMayAllBeDuplicates(t *testing.T) {
 func TestTakedownAwaitsTheGroupOfAFormerHolder(t *testing.T) {
 	found := buildEvidence("rrr", distinctDomains)
 	found.groups = append(found.groups, metadata.LeaseGroup{Members: []metadata.Holder{{ID: "former-owner"}, found.record.Owner, {ID: "former-voter"}}})
-	if silentIDs := fmt.Sprint(found.listSilentIDs()); found.isSufficient() || silentIDs != "[former-owner former-voter]" {
-		t.Errorf("the evidence suffices = %t with the silent servers %s, expected it to lack the former ones", found.isSufficient(), silentIDs)
+	if unresponsiveIDs := fmt.Sprint(found.listUnresponsiveIDs()); found.isSufficient() || unresponsiveIDs != "[former-owner former-voter]" {
+		t.Errorf("the evidence suffices = %t with the silent servers %s, expected it to lack the former ones", found.isSufficient(), unresponsiveIDs)
 	}
-	if found.receipts["former-voter"] = (receipt{}); !found.isSufficient() {
-		t.Error("the evidence does not suffice with the receipt of the former voter")
+	if found.acks["former-voter"] = (revocationAck{}); !found.isSufficient() {
+		t.Error("the evidence does not suffice with the acknowledgement of the former voter")
 	}
 }
 

@@ -37,7 +37,7 @@ func (f *fakeFleet) addSecondDirectory() []cluster.Member {
 	return cluster.RankMembers(added.Region, f.roster.ListMembers(cluster.RoleDirectory, added.Region))
 }
 
-// silentEtcd is the Metadata of a node that is cut off from etcd.
+// silentEtcd is the Metadata of a node that is partitioned from etcd.
 type silentEtcd struct{ Metadata }
 
 func (silentEtcd) WaitForStreamWatch(ctx context.Context) error {

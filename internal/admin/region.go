@@ -27,7 +27,7 @@ const (
 )
 
 // readRegion returns the first answer for path from a directory node of region, or else the result of pollMembers.
-// The attempts overlap, so that the timeouts of a silent region do not add up. pollMembers dials every member, so it
+// The attempts overlap, so that the timeouts of an unresponsive region do not add up. pollMembers dials every member, so it
 // starts only when all calls have failed, or when just distantCallTime is left.
 func readRegion[Result any](ctx context.Context, transport http.RoundTripper, roster *cluster.Roster, region, path string,
 	pollMembers func(context.Context) Result,

@@ -28,8 +28,8 @@ const (
 	revocationTimeout = 8500 * time.Millisecond
 )
 
-// receipt is a server's answer to a revocation that it has applied.
-type receipt struct {
+// revocationAck is a server's answer to a revocation that it has applied.
+type revocationAck struct {
 	BootID cluster.BootID `json:"boot_id"`
 	// IsSealed and HasVoted refer to metadata.Revocation.Epoch.
 	IsSealed bool `json:"is_sealed"`
@@ -52,10 +52,10 @@ func NewRevocationHandler(next http.Handler, self cluster.Member, recipient Reci
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.Handle("POST "+pathSaveRevocation, newSaveHandler(recipient))
-	mux.Handle("POST "+pathRevocation, api.NewJSONHandler(func(request *http.Request) (receipt, error) {
+	mux.Handle("POST "+pathRevocation, api.NewJSONHandler(func(request *http.Request) (revocationAck, error) {
 		revocation, err := decodeRevocation(request)
 		if err != nil {
-			return receipt{}, err
+			return revocationAck{}, err
 		}
 		if to := cluster.NodeID(request.URL.Query().Get(queryRecipient)); to != self.ID {
 			ctx, cancel := context.WithTimeout(request.Context(), deliveryTimeout)
@@ -63,10 +63,10 @@ func NewRevocationHandler(next http.Handler, self cluster.Member, recipient Reci
 			return sendRevocation(ctx, transport, revocation, to, to)
 		}
 		if err := recipient.ApplyRevocation(revocation); err != nil {
-			return receipt{}, err
+			return revocationAck{}, err
 		}
 		isSealed, hasVoted := recipient.ReportEpoch(revocation)
-		return receipt{BootID: self.BootID, IsSealed: isSealed, HasVoted: hasVoted}, nil
+		return revocationAck{BootID: self.BootID, IsSealed: isSealed, HasVoted: hasVoted}, nil
 	}))
 	return mux
 }
@@ -79,9 +79,9 @@ func decodeRevocation(request *http.Request) (revocation metadata.Revocation, er
 }
 
 // sendRevocation sends revocation to the server to, by way of the server via.
-func sendRevocation(ctx context.Context, transport http.RoundTripper, revocation metadata.Revocation, via, to cluster.NodeID) (receipt, error) {
+func sendRevocation(ctx context.Context, transport http.RoundTripper, revocation metadata.Revocation, via, to cluster.NodeID) (revocationAck, error) {
 	body, _ := json.Marshal(revocation) // No string or number fails.
-	return callNodeWithBody[receipt](ctx, transport, http.MethodPost, via, pathRevocation+"?"+url.Values{queryRecipient: {string(to)}}.Encode(), bytes.NewReader(body))
+	return callNodeWithBody[revocationAck](ctx, transport, http.MethodPost, via, pathRevocation+"?"+url.Values{queryRecipient: {string(to)}}.Encode(), bytes.NewReader(body))
 }
 
 // Revoker is a metadata.Client whose rotations and takedowns return only once they are confirmed: the holders of the stream

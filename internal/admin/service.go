@@ -150,7 +150,7 @@ func (s *Service) findMember(request *http.Request) (cluster.Member, error) {
 
 func (s *Service) findServer(request *http.Request) (cluster.Member, error) {
 	member, err := s.findMember(request)
-	if err != nil { // A node that is cut off from etcd does not know the servers that have registered since.
+	if err != nil { // A node that is partitioned from etcd does not know the servers that have registered since.
 		if watchErr := s.startRecordWait(request.Context())(); watchErr != nil {
 			return member, fmt.Errorf("cannot tell whether the cluster has a node %.80q: %w", request.PathValue("id"), watchErr)
 		}

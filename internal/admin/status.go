@@ -101,8 +101,8 @@ func (s *Service) collectRegion(ctx context.Context, roster *cluster.Roster, reg
 	})
 }
 
-// listSilentRegions returns the names of the regions in which no node has answered.
-func listSilentRegions(regions []api.RegionStatus) (names []string) {
+// listUnresponsiveRegions returns the names of the regions in which no node has answered.
+func listUnresponsiveRegions(regions []api.RegionStatus) (names []string) {
 	hasAnswered := func(state api.NodeState) bool { return state != api.NodeSilent && state != api.NodeDown }
 	for _, region := range regions {
 		if !slices.ContainsFunc(region.Servers, func(node api.ServerStatus) bool { return hasAnswered(node.State) }) &&

@@ -50,9 +50,9 @@ func parseSelection(request *http.Request) health.Selection {
 	return health.Selection{IncludesAll: query.Has(queryAll), IncludesTroubled: query.Has(queryTroubled), Names: query[queryName]}
 }
 
-// collectStreams asks one directory node of each region, which asks the nodes there. It reports silentRegions
+// collectStreams asks one directory node of each region, which asks the nodes there. It reports unresponsiveRegions
 // as unreachable without a call.
-func (s *Service) collectStreams(ctx context.Context, selection health.Selection, silentRegions ...string) streamReport {
+func (s *Service) collectStreams(ctx context.Context, selection health.Selection, unresponsiveRegions ...string) streamReport {
 	roster := s.options.Metadata.GetRoster()
 	total := streamReport{Uploads: make(health.Reports), ViewerCounts: make(map[string]int), roster: roster}
 	for _, report := range mapConcurrently(roster.ListRegions(), func(region string) streamReport {
@@ -60,7 +60,7 @@ func (s *Service) collectStreams(ctx context.Context, selection health.Selection
 			return s.collectOwnStreams(ctx, selection)
 		}
 		unreachable := streamReport{UnreachableRegions: []string{region}, IsIncomplete: true}
-		if slices.Contains(silentRegions, region) {
+		if slices.Contains(unresponsiveRegions, region) {
 			return unreachable
 		}
 		return readLargeReport(ctx, s, roster, region, pathStreams+formatSelection(selection), func(ctx context.Context) streamReport {

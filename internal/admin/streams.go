@@ -137,7 +137,7 @@ func (s *Service) collectStatusStreams(ctx context.Context, status api.ClusterSt
 	for _, top := range status.TopStreams {
 		selection.Names = append(selection.Names, top.Stream)
 	}
-	return s.collectStreams(ctx, selection, listSilentRegions(status.Regions)...)
+	return s.collectStreams(ctx, selection, listUnresponsiveRegions(status.Regions)...)
 }
 
 // addStreamHealth completes status, which has its top streams.

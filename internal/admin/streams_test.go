@@ -120,9 +120,9 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 	for index := range streamCount {
 		name := fmt.Sprintf("channel-%08x", uint32(index)*2654435761) // The factor shuffles the order.
 		f.names = append(f.names, name)
-		saved := metadata.SegmentRecord{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}
+		saved := metadata.EntryHeader{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}
 		saved.Duration = time.Minute // No save becomes overdue during a benchmark.
-		owners[index%serverCount].RecordSave(name, saved, metadata.SegmentRecord{}, 0)
+		owners[index%serverCount].RecordSave(name, saved, metadata.EntryHeader{}, 0)
 		for viewer := range 4 * streamCount / (index + 1) {
 			nodes[(index+viewer)%fleetRegionCount].viewerCounts[name]++
 			f.viewerCount++

@@ -103,7 +103,7 @@ func TestTakedownStartsNoRaid(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link, options := f.joinViewers("a", 1)[0], f.servers["a"].options
 		options.Raids.SetRaids(map[string]api.Raid{testStream: {To: "other", SwitchAt: time.Now().Add(time.Minute)}})
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		time.AfterFunc(time.Second, func() { options.Hub.ApplyTakedown(testStream, 2, 100) })
 		if target := f.expectStatus(link, http.StatusGone).Header().Get(api.HeaderRaid); target != "" {
 			t.Errorf("the 410 of a takedown announces a raid to %q, expected none", target)
@@ -163,7 +163,7 @@ func TestFullServerFarFromEtcdTellsOfflineFromFull(t *testing.T) {
 
 func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		f.servers["b"].isCutOff.Store(true) // It has no replica of the stream.
+		f.servers["b"].isPartitioned.Store(true) // It has no replica of the stream.
 		f.saveSegment("banned", testBitrateBps)
 		link := replaceServer(f.expectStatus(replaceStream(formatJoinURL("a"), "banned"), http.StatusOK).next, "b")
 		f.servers["b"].options.Hub.ApplyTakedown("banned", 2, 100)
@@ -208,12 +208,12 @@ func TestJoinGetsTheNewestAcknowledgedSegment(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		// Segment 2 is acknowledged, and its copy reaches server c 100 ms later.
 		server := f.servers["c"]
-		server.isCutOff.Store(true)
+		server.isPartitioned.Store(true)
 		f.saveSegment(testStream, testBitrateBps)
 		broadcast := f.streams[testStream]
 		time.AfterFunc(100*time.Millisecond, func() {
 			server.options.Hub.PublishSegment(broadcast.location, broadcast.segments[1])
-			server.isCutOff.Store(false)
+			server.isPartitioned.Store(false)
 		})
 		time.Sleep(time.Millisecond)
 		joined := f.expectStatus(formatJoinURL("c"), http.StatusOK)

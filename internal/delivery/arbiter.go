@@ -19,7 +19,7 @@ import (
 
 // A viewer can keep any number of old tokens valid, and each names another server. So every slot is registered, for
 // as long as it lives, with the arbiters of its viewer ID. Those only tell one of two servers of the other. A slot ends
-// when its server hears from a rival of a higher rank, so no delay or order of messages can end both.
+// when its server hears from a competitor of a higher rank, so no delay or order of messages can end both.
 const (
 	// arbiterCount covers one failure that the roster does not show yet.
 	arbiterCount         = 2
@@ -150,8 +150,8 @@ func (s *Service) recordRegistrations(server cluster.NodeID, registrations []*de
 		case newer.server == s.options.Self.ID:
 			s.contestSlot(received.ViewerId, older.server)
 		default:
-			rival := &deliverypb.Rival{Server: string(older.server)}
-			s.sendMessage(newer.server, &deliverypb.SlotMessage{ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Rival{Rival: rival}})
+			competitor := &deliverypb.Competitor{Server: string(older.server)}
+			s.sendMessage(newer.server, &deliverypb.SlotMessage{ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Competitor{Competitor: competitor}})
 		}
 	}
 }
@@ -166,19 +166,19 @@ func (s *Service) getRank(viewerID uint64) (rank uint64) {
 	return rank
 }
 
-// contestSlot tells rival of the viewer's slot here, and reports whether there is one with a rank.
-func (s *Service) contestSlot(viewerID uint64, rival cluster.NodeID) bool {
+// contestSlot tells competitor of the viewer's slot here, and reports whether there is one with a rank.
+func (s *Service) contestSlot(viewerID uint64, competitor cluster.NodeID) bool {
 	rank := s.getRank(viewerID)
 	if rank != 0 {
-		s.sendMessage(rival, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Contest{Contest: &deliverypb.Contest{Rank: rank}}})
+		s.sendMessage(competitor, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Contest{Contest: &deliverypb.Contest{Rank: rank}}})
 	}
 	return rank != 0
 }
 
-func (s *Service) handleContest(viewerID uint64, rival rankedSlot) {
-	if own := (rankedSlot{s.options.Self.ID, s.getRank(viewerID)}); own.rank != 0 && own.isBelow(rival) {
-		s.relocateViewer(viewerID, rival.server)
+func (s *Service) handleContest(viewerID uint64, competitor rankedSlot) {
+	if own := (rankedSlot{s.options.Self.ID, s.getRank(viewerID)}); own.rank != 0 && own.isBelow(competitor) {
+		s.relocateViewer(viewerID, competitor.server)
 	} else {
-		s.contestSlot(viewerID, rival.server)
+		s.contestSlot(viewerID, competitor.server)
 	}
 }

@@ -18,7 +18,7 @@ func (s *testServer) resumeMachine(duration time.Duration) {
 
 // saveWithoutServer saves count segments that server never gets, in no time on its clocks.
 func (f *fixture) saveWithoutServer(server *testServer, count int) {
-	server.isCutOff.Store(true)
+	server.isPartitioned.Store(true)
 	for range count {
 		f.saveSegment(testStream, testBitrateBps)
 	}
@@ -44,7 +44,7 @@ func TestSaveThatIsDatedBeforeAClockStepIsNotSkipped(t *testing.T) {
 		broadcast := f.streams[testStream]
 		saved := broadcast.segments[1]
 		server.options.Hub.PublishSegment(broadcast.location, &segment.Segment{Info: saved.Info, Body: saved.Body, SavedAt: saved.SavedAt.Add(-7 * time.Minute)})
-		server.isCutOff.Store(false)
+		server.isPartitioned.Store(false)
 		f.saveSegment(testStream, testBitrateBps)
 		f.expectSegment(link, 2, "")
 	})
@@ -54,7 +54,7 @@ func TestClockStepDropsNoViewerWhoseProofIsLate(t *testing.T) {
 	for _, stepDelay := range []time.Duration{0, timeouts.HoldTime / 4, timeouts.HoldTime - time.Millisecond} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			server, link := f.servers["a"], f.joinViewers("a", 1)[0]
-			server.isCutOff.Store(true) // For less than timeouts.MaxProofAge.
+			server.isPartitioned.Store(true) // For less than timeouts.MaxProofAge.
 			time.AfterFunc(stepDelay, func() { server.clockOffset.Store(int64(7 * time.Minute)) })
 			time.Sleep(time.Microsecond)
 			f.expectStatus(link, http.StatusNoContent)

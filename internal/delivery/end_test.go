@@ -17,7 +17,7 @@ func TestEndOfBroadcastNeedsARecentProof(t *testing.T) {
 
 		// A new broadcast may have begun on the other side of a partition.
 		f.isDirectoryDown.Store(true)
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		time.Sleep(timeouts.MaxProofAge)
 		f.expectStatus(link, http.StatusServiceUnavailable)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
@@ -71,7 +71,7 @@ func TestJoinIsRefusedWhileAnEndIsUnconfirmed(t *testing.T) {
 		f.endBroadcast()
 		time.Sleep(time.Millisecond)
 		f.isDirectoryDown.Store(true)
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable)
 	})
 }

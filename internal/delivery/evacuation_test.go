@@ -15,7 +15,7 @@ import (
 func measureReleaseTimes(f *fixture) []time.Duration {
 	links := f.joinViewers("a", 80)
 	f.publishProofs()
-	f.servers["a"].isCutOff.Store(true)
+	f.servers["a"].isPartitioned.Store(true)
 	f.setRouteTarget("b")
 	cutAt, releaseTimes := time.Now(), make([]time.Duration, len(links))
 	var viewers sync.WaitGroup
@@ -82,7 +82,7 @@ func TestShortageStartsNoMovesAndNoRedirects(t *testing.T) {
 		f.setRouteTarget("b")
 		f.reportTransferTime(segmentDuration / 4)
 		server.isSaturated.Store(true)
-		server.isCutOff.Store(true)
+		server.isPartitioned.Store(true)
 		server.options.Hub.SetDraining(testStream, true)
 		for range 2 {
 			link = f.expectStatus(link, http.StatusNoContent).next
@@ -91,7 +91,7 @@ func TestShortageStartsNoMovesAndNoRedirects(t *testing.T) {
 		if routes := f.takeRoutes(); len(routes) > 0 {
 			t.Errorf("lookups = %+v, expected none", routes)
 		}
-		server.isCutOff.Store(false)
+		server.isPartitioned.Store(false)
 		f.saveSegment(testStream, testBitrateBps)
 		f.transferReport.Store(&api.TransferReport{Time: time.Minute, Size: segmentSize})
 		f.expectSegment(link, 2, "")

@@ -67,9 +67,9 @@ type testServer struct {
 	mux                *access.Mux
 	copyBps, repairBps atomic.Int64
 	requiredRepairBps  atomic.Int64
-	// isCutOff stops segments and proofs.
-	isCutOff    atomic.Bool
-	isSaturated atomic.Bool
+	// isPartitioned stops segments and proofs.
+	isPartitioned atomic.Bool
+	isSaturated   atomic.Bool
 	// clockOffset is the jump of the wall clock, and suspendedTime the part of it that the kernel reports as a suspension.
 	clockOffset, suspendedTime atomic.Int64
 }
@@ -204,7 +204,7 @@ func (f *fixture) saveSegmentOfSize(stream string, bitrateBps int64, duration ti
 	broadcast.location = cluster.StreamLocation{Stream: stream, Epoch: 1, Owner: "a", Backup: "b", BitrateBps: bitrateBps, Live: true}
 	broadcast.segments = append(broadcast.segments, saved)
 	for _, server := range f.servers {
-		if !server.isCutOff.Load() {
+		if !server.isPartitioned.Load() {
 			server.options.Hub.PublishSegment(broadcast.location, saved)
 		}
 	}
@@ -225,7 +225,7 @@ func (f *fixture) publishProofs() {
 	for _, broadcast := range f.streams {
 		proof := segment.Proof{NewestNumber: uint64(len(broadcast.segments)), Ended: !broadcast.location.Live, ValidAt: time.Now()}
 		for _, server := range f.servers {
-			if !server.isCutOff.Load() {
+			if !server.isPartitioned.Load() {
 				server.options.Hub.PublishProof(broadcast.location, proof)
 			}
 		}

@@ -357,12 +357,12 @@ func runHostileViewer(ctx context.Context, transport *http.Transport, behavior i
 }
 
 func TestSuspensionDropsViewersOnlyIfNoProofFollows(t *testing.T) {
-	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
+	for isPartitioned, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
-			f.servers["a"].isCutOff.Store(isCutOff)
+			f.servers["a"].isPartitioned.Store(isPartitioned)
 			f.servers["a"].resumeMachine(7 * time.Minute)
-			if elapsed := f.expectStatus(link, expected).elapsed; isCutOff && elapsed > time.Second {
+			if elapsed := f.expectStatus(link, expected).elapsed; isPartitioned && elapsed > time.Second {
 				t.Errorf("the refusal took %v, expected at most 1s", elapsed)
 			}
 		})
@@ -370,13 +370,13 @@ func TestSuspensionDropsViewersOnlyIfNoProofFollows(t *testing.T) {
 }
 
 func TestHoldThatEndsJustAfterASuspensionWaitsForTheProof(t *testing.T) {
-	for isCutOff, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
+	for isPartitioned, expected := range map[bool]int{false: http.StatusNoContent, true: http.StatusServiceUnavailable} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
 			f.setRouteTarget("b")
 			time.Sleep(timeouts.ProofInterval / 2) // The hold ends 150 ms before a proof.
 			time.AfterFunc(timeouts.HoldTime-time.Millisecond, func() {
-				f.servers["a"].isCutOff.Store(isCutOff)
+				f.servers["a"].isPartitioned.Store(isPartitioned)
 				f.servers["a"].resumeMachine(7 * time.Minute)
 			})
 			if elapsed := f.expectStatus(link, expected).elapsed; elapsed > timeouts.HeaderDeadline {

@@ -77,10 +77,10 @@ func TestInvalidRequestsTakeNoSlot(t *testing.T) {
 func TestResumeGetsTheSuccessorOrElseTheNewest(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		links := f.joinViewers("a", 2)
-		f.servers["b"].isCutOff.Store(true)
+		f.servers["b"].isPartitioned.Store(true)
 		f.startBroadcast()
 		time.Sleep(5 * time.Second)
-		f.servers["b"].isCutOff.Store(false)
+		f.servers["b"].isPartitioned.Store(false)
 		f.saveSegment(testStream, testBitrateBps) // Server b has segments 1 and 4, and must fetch 2 and 3.
 		link := replaceServer(links[0], "b")
 		for number := range uint64(3) {
@@ -104,7 +104,7 @@ func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 func TestCutOffServerGivesUpViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link, cutAt := f.joinViewers("a", 1)[0], time.Now()
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		link = f.expectStatus(f.expectStatus(link, http.StatusNoContent).next, http.StatusNoContent).next
 		refusal := f.expectStatus(link, http.StatusServiceUnavailable)
 		if actual := time.Since(cutAt); actual != timeouts.MaxProofAge || refusal.Header().Get("Retry-After") != "1" {
@@ -127,7 +127,7 @@ func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := strings.Replace(f.joinViewers("a", 1)[0], "after=1", "after=0", 1)
 		f.setRouteTarget("c")
-		f.servers["b"].isCutOff.Store(true)
+		f.servers["b"].isPartitioned.Store(true)
 		time.Sleep(timeouts.MaxProofAge - 2*time.Second)
 		f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable)
 		// The retry does not wait, so there is time for another server.
@@ -137,7 +137,7 @@ func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
 
 func TestResumeWaitsUnderOneSecondForAReplica(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		f.servers["b"].isCutOff.Store(true)
+		f.servers["b"].isPartitioned.Store(true)
 		f.saveSegment("other", testBitrateBps)
 		link := f.expectSegment("http://a/v1/streams/other/live", 1, "").next
 		// Server b learns of the stream, but gets no segment.

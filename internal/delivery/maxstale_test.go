@@ -16,12 +16,12 @@ func TestJoinWithMaxStaleWaitsOnlyForAnOlderProof(t *testing.T) {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			// Segment 2 is acknowledged 600 ms before the join, and its copy reaches server c 100 ms after the join.
 			server := f.servers["c"]
-			server.isCutOff.Store(true)
+			server.isPartitioned.Store(true)
 			f.saveSegment(testStream, testBitrateBps)
 			broadcast := f.streams[testStream]
 			time.AfterFunc(700*time.Millisecond, func() {
 				server.options.Hub.PublishSegment(broadcast.location, broadcast.segments[1])
-				server.isCutOff.Store(false)
+				server.isPartitioned.Store(false)
 			})
 			time.Sleep(600 * time.Millisecond)
 			startedAt := time.Now()

@@ -45,8 +45,8 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 		s.recordLostBodies(from, kind.LostBodies.ViewerIds)
 	case *deliverypb.SlotMessage_Registrations:
 		s.recordRegistrations(from, kind.Registrations.Slots)
-	case *deliverypb.SlotMessage_Rival:
-		s.contestSlot(message.ViewerId, cluster.NodeID(kind.Rival.Server))
+	case *deliverypb.SlotMessage_Competitor:
+		s.contestSlot(message.ViewerId, cluster.NodeID(kind.Competitor.Server))
 	case *deliverypb.SlotMessage_Contest:
 		s.handleContest(message.ViewerId, rankedSlot{from, kind.Contest.Rank})
 	case *deliverypb.SlotMessage_Relocated:

@@ -57,7 +57,7 @@ func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter
 			}
 		}
 	})
-	if transfer.Class == egress.ClassCatchUp && s.borrowLinkTime(requested) {
+	if transfer.Class == egress.ClassCatchUp && s.reserveBurstTime(requested) {
 		transfer.Class = egress.ClassLive
 	}
 	for transfer.Class == egress.ClassLive && ctx.Err() == nil &&

@@ -80,7 +80,7 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (wait
 				continue
 			}
 			maySend, isLate := p.isFirst, false
-			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes && (p.isFirst || !p.borrowLinkTime(p.body)); !p.isOversized {
+			if p.isOversized = len(p.body.Body) > wait.MaxGrantBytes && (p.isFirst || !p.reserveBurstTime(p.body)); !p.isOversized {
 				if !maySend {
 					maySend, isLate = p.waitForCapacityUntil(ctx, len(p.body.Body), proven.Location.BitrateBps, limit, p.getHeaderDeadline())
 				}

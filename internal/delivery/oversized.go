@@ -25,15 +25,15 @@ func (s *Session) getMaxLiveBytes() (size int) {
 	return size
 }
 
-// borrowLinkTime reports whether body, which exceeds getMaxLiveBytes, is an ordinary delivery anyway: it is only
+// reserveBurstTime reports whether body, which exceeds getMaxLiveBytes, is an ordinary delivery anyway: it is only
 // long, not over twice the declared size, and the link can send it without making another delivery late.
-func (s *Session) borrowLinkTime(body *segment.Segment) bool {
+func (s *Session) reserveBurstTime(body *segment.Segment) bool {
 	declaredBps := s.audience.replica.GetSnapshot().Location.BitrateBps
-	if s.borrowedNumber != body.Number && timing.ComputeTransferTime(len(body.Body), declaredBps) <= 2*body.Duration &&
-		s.service.options.Scheduler.BorrowLinkTime(len(body.Body)) {
-		s.borrowedNumber = body.Number
+	if s.burstNumber != body.Number && timing.ComputeTransferTime(len(body.Body), declaredBps) <= 2*body.Duration &&
+		s.service.options.Scheduler.ReserveBurstTime(len(body.Body)) {
+		s.burstNumber = body.Number
 	}
-	return s.borrowedNumber == body.Number
+	return s.burstNumber == body.Number
 }
 
 // waitForSpareCapacity is waitForCapacity for the oversized p.body. If it returns true and has got no

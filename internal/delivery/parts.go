@@ -86,7 +86,7 @@ func (p *poll) awaitsParts(proven provenSnapshot) bool {
 	return !p.streamed.isRefused && proven.GetNewest().Number <= p.after && proven.Open.GetNumber() <= p.after+1
 }
 
-// getHeaderDeadline returns when the response must have begun. After a streamed one, the viewer soon suspects a silent server.
+// getHeaderDeadline returns when the response must have begun. After a streamed one, the viewer soon suspects an unresponsive server.
 func (p *poll) getHeaderDeadline() time.Time {
 	if p.parts.mayEndEarly && p.followsStreamed {
 		return p.receivedAt.Add(timeouts.PartHoldTime)
@@ -94,15 +94,15 @@ func (p *poll) getHeaderDeadline() time.Time {
 	return p.getHoldDeadline()
 }
 
-// waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by silentUntil. isLate is true if
+// waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by unresponsiveUntil. isLate is true if
 // neither spare capacity nor the viewer's reserved rate has covered size bytes by then.
-func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, silentUntil time.Time) (maySend, isLate bool) {
+func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, unresponsiveUntil time.Time) (maySend, isLate bool) {
 	var readyAt time.Time
 	p.slot.applyUpdate(func(served *slot) { readyAt = served.allowance.GetReadyTime() })
-	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(silentUntil, time.Now())) {
+	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(unresponsiveUntil, time.Now())) {
 		return p.waitForCapacity(ctx, size, rateBps, limit), false
 	}
-	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, silentUntil) != nil {
+	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, unresponsiveUntil) != nil {
 		return false, true
 	}
 	p.grantedBytes = size
@@ -151,11 +151,11 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 		if len(pending) > p.getMaxLiveBytes() {
 			return p.endEarly(writer)
 		}
-		silentUntil := p.getHeaderDeadline()
+		unresponsiveUntil := p.getHeaderDeadline()
 		if body.hasBegun {
-			silentUntil = body.writtenAt.Add(timeouts.PartHoldTime)
+			unresponsiveUntil = body.writtenAt.Add(timeouts.PartHoldTime)
 		}
-		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), silentUntil); isLate {
+		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), unresponsiveUntil); isLate {
 			return p.endEarly(writer)
 		} else if !maySend {
 			p.grantedBytes = 0

@@ -81,7 +81,7 @@ func (f *partsFixture) saveParts(count int) {
 			f.whole.SavedAt, f.abandonedCount = part.SavedAt, 0
 		}
 		for _, server := range f.servers {
-			if server.isCutOff.Load() {
+			if server.isPartitioned.Load() {
 				continue
 			}
 			if server.options.Hub.PublishPart(broadcast.location, part); part.IsLast {
@@ -163,7 +163,7 @@ func TestIncompleteSegmentNeverLooksWhole(t *testing.T) {
 		"abandoned":       func(f *partsFixture) { f.abandonSegment() },
 		"access revoked":  func(f *partsFixture) { f.isRevoked.Store(true) },
 		"taken down":      func(f *partsFixture) { f.servers["a"].options.Hub.ApplyTakedown(shapedStream, 1, 100) },
-		"replica cut off": func(f *partsFixture) { f.servers["a"].isCutOff.Store(true) },
+		"replica cut off": func(f *partsFixture) { f.servers["a"].isPartitioned.Store(true) },
 	} {
 		for _, query := range []string{"", "&offset=0"} {
 			t.Run(name+query, func(t *testing.T) {

@@ -70,11 +70,11 @@ func TestRefusedDisplacedViewerKeepsItsPriority(t *testing.T) {
 func TestStaleRedirectNeverLeadsBackOrToAThirdStaleReplica(t *testing.T) {
 	for target, failSecond := range map[cluster.NodeID]func(*testServer){
 		"a": func(second *testServer) { second.copyBps.Store(testCapacityBps) },
-		"c": func(second *testServer) { second.isCutOff.Store(true) },
+		"c": func(second *testServer) { second.isPartitioned.Store(true) },
 	} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			link := f.joinViewers("a", 1)[0]
-			f.servers["a"].isCutOff.Store(true)
+			f.servers["a"].isPartitioned.Store(true)
 			failSecond(f.servers["b"])
 			f.setRouteTarget("b")
 			time.Sleep(5 * time.Second)
@@ -88,7 +88,7 @@ func TestStaleRedirectNeverLeadsBackOrToAThirdStaleReplica(t *testing.T) {
 func TestRefusalAfterAStaleRedirectNamesTheFirstCause(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		f.servers["b"].copyBps.Store(testCapacityBps)
 		f.setRouteTarget("b")
 		time.Sleep(5 * time.Second)

@@ -42,7 +42,7 @@ func TestBlockedReloadEndsWithTheHoldTimeOrTheProof(t *testing.T) {
 				t.Errorf("the wait for segment %d after %d took %v, expected %v", awaited, number, actual, expected)
 			}
 		}
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		time.Sleep(timeouts.MinEvacuationAge - time.Second)
 		if actual := measureReload(t, session, number+1); actual > time.Second {
 			t.Errorf("the wait without proofs took %v, expected at most 1s", actual)

@@ -33,7 +33,7 @@ type Router interface {
 	RouteViewer(ctx context.Context, request placement.RouteRequest) (target cluster.Member, retryAfter time.Duration, err error)
 	// ConfirmOffline reports whether etcd confirms the cause of a placement.ErrStreamUnconfirmed.
 	ConfirmOffline(ctx context.Context, request placement.RouteRequest) bool
-	// IsIsolated reports whether the server's region is cut off from all others.
+	// IsIsolated reports whether the server's region is partitioned from all others.
 	IsIsolated() bool
 	// GetStandbyShares returns where the viewers of the server's region should resume if it fails, or nil.
 	GetStandbyShares() *placement.StandbyShares

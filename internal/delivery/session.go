@@ -28,8 +28,8 @@ type Session struct {
 	kind   placement.ViewerKind
 	// address is set only if the viewer needs admission.
 	address netip.Addr
-	// borrowedNumber is the segment for which borrowLinkTime has succeeded.
-	borrowedNumber uint64
+	// burstNumber is the segment for which reserveBurstTime has succeeded.
+	burstNumber uint64
 	// enteredAt is that of the slot from which a reservation moves the viewer.
 	enteredAt time.Time
 	// isReservation is true if another server asks, ahead of a planned move.

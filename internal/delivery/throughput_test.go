@@ -77,9 +77,9 @@ func TestMarkerDoesNotWaitForASilentHolder(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]
 		f.isWindowSilent.Store(true)
-		f.servers["a"].isCutOff.Store(true)
+		f.servers["a"].isPartitioned.Store(true)
 		f.saveSegment(testStream, testBitrateBps)
-		f.servers["a"].isCutOff.Store(false)
+		f.servers["a"].isPartitioned.Store(false)
 		f.saveSegment(testStream, testBitrateBps)
 		if actual := f.expectSegment(link, 3, "2-2").elapsed; actual > time.Second/2 {
 			t.Errorf("marker after %v, expected at most 500ms", actual)
@@ -177,7 +177,7 @@ func TestRefusalAfterALostBodyPrecedesAnyRedirect(t *testing.T) {
 			f.saveSegment(testStream, testBitrateBps)
 			f.expectSegment(link, 2, "")
 			f.setRouteTarget("b")
-			f.servers["a"].isCutOff.Store(true)
+			f.servers["a"].isPartitioned.Store(true)
 			time.Sleep(5 * time.Second)
 			f.reportTransferTime(transferTime)
 			f.expectStatus(link, expected)

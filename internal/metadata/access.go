@@ -18,7 +18,7 @@ const accessPrefix = store.KeyRoot + "access/"
 // SetStreamAccess makes stream private or public, and adds that change to the key table. The stream need not exist.
 func (c *CommandStore) SetStreamAccess(ctx context.Context, stream string, isPrivate bool) error {
 	err := c.commitCommand(ctx, stream, commandSetAccess, func(current KeyEntry) (streamChange, error) {
-		next := cluster.AccessVersion(max(uint64(current.Access)+1, firstCountedOrder+c.etcd.GetLostHistoryFloor()))
+		next := cluster.AccessVersion(max(uint64(current.Access)+1, firstCountedOrder+c.etcd.GetLostHistoryBound()))
 		if next.IsPrivate() != isPrivate {
 			next++
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // Backup holds the contents of etcd that cannot be recomputed. It has no stream records: they are
-// out of date one segment later, and a restore replaces them with a number floor.
+// out of date one segment later, and a restore replaces them with a minimum number.
 type Backup struct {
 	Version   int       `json:"version"`
 	CreatedAt time.Time `json:"created_at"`

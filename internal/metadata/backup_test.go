@@ -53,8 +53,8 @@ func TestRestoreChecksItsInputAndKeepsNewerKeys(t *testing.T) {
 		t.Errorf("etcd has %d keys (%v), expected %d with the earlier key of stream-0", len(restored.KeyDigests), err, streamCount)
 	}
 	record, err := etcd.StartClient(t, cluster.Member{ID: "a"}).GetStream(t.Context(), "unknown")
-	if err != nil || record.Revision != 0 || record.FirstNumber != generation.NumberFloor+1 {
-		t.Errorf("record = %+v, %v; expected it to start above %d", record, err, generation.NumberFloor)
+	if err != nil || record.Revision != 0 || record.FirstNumber != generation.MinNumber+1 {
+		t.Errorf("record = %+v, %v; expected it to start above %d", record, err, generation.MinNumber)
 	}
 }
 

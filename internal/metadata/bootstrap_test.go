@@ -138,8 +138,8 @@ func TestRightVolumesReturnOneAtATime(t *testing.T) {
 				requireSuccess(t, startOnVolume(index, rightVolumes[index]))
 			}
 			waitForServingMembers(t, etcd.Members...)
-			if record, err := metadatatest.StartClient(t, options).GetStream(t.Context(), "s"); err != nil || record.Ceiling != usedCeiling {
-				t.Errorf("record = %+v, %v; expected the ceiling %d", record, err, usedCeiling)
+			if record, err := metadatatest.StartClient(t, options).GetStream(t.Context(), "s"); err != nil || record.ReservedLimit != usedReservedLimit {
+				t.Errorf("record = %+v, %v; expected the reserved limit %d", record, err, usedReservedLimit)
 			}
 		})
 	}

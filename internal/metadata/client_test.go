@@ -103,13 +103,13 @@ func TestConcurrentSwapsShareTransactions(t *testing.T) {
 	}
 }
 
-func TestRetiredRecordKeepsCeilingAndLeavesWatch(t *testing.T) {
+func TestRetiredRecordKeepsReservedLimitAndLeavesWatch(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	writer, reader := etcd.StartClient(t, newMember("a")), etcd.StartClient(t, newMember("b"))
 	set := watchRecords(t, reader)
 	record := swapRecord(t, writer, metadata.StreamRecord{
-		Stream: "s", Ceiling: 1000, Epoch: 3, Owner: metadata.Holder{ID: "a"}, Backup: metadata.Holder{ID: "b"}, BitrateBps: 6e6, Live: true,
+		Stream: "s", ReservedLimit: 1000, Epoch: 3, Owner: metadata.Holder{ID: "a"}, Backup: metadata.Holder{ID: "b"}, BitrateBps: 6e6, Live: true,
 	})
 	checkObserved(t, reader, set, "s", true)
 	expected := record.GetLocation()
@@ -124,8 +124,8 @@ func TestRetiredRecordKeepsCeilingAndLeavesWatch(t *testing.T) {
 	}
 	checkObserved(t, reader, set, "s", false)
 	current, swapped, err := writer.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"})
-	if err != nil || swapped || current.Ceiling != 1000 {
-		t.Fatalf("creating a retired stream = %+v, %v, %v; expected a conflict with ceiling 1000", current, swapped, err)
+	if err != nil || swapped || current.ReservedLimit != 1000 {
+		t.Fatalf("creating a retired stream = %+v, %v, %v; expected a conflict with reserved limit 1000", current, swapped, err)
 	}
 }
 

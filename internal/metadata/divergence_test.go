@@ -90,7 +90,7 @@ func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 3)
 	options := etcd.NewOptions(t, newMember("witness"))
-	options.Position.Generation = metadata.Generation{ID: "lost", NumberFloor: 100}
+	options.Position.Generation = metadata.Generation{ID: "lost", MinNumber: 100}
 	t.Run("fence", func(t *testing.T) { waitForFence(t, metadatatest.StartClient(t, options)) })
 	member := openMaintenance(t, etcd).GetEtcdClient()
 	_, err := member.Get(t.Context(), "/") // The member has now applied the fence.
@@ -106,8 +106,8 @@ func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
 		return nil
 	})
 	for name, test := range map[string]struct {
-		numberFloor, laterCount int64
-		isDiverged              bool
+		minNumber, laterCount int64
+		isDiverged            bool
 	}{
 		"a restore that the member has missed":  {200, 1000, false},
 		"a restore at a revision that it has":   {200, 0, true},
@@ -115,7 +115,7 @@ func TestMemberWithoutAQuorumIsRefusedOnlyIfItCannotBeLagging(t *testing.T) {
 	} {
 		own := fenced
 		own.Revision += test.laterCount
-		own.Generation.ModRevision, own.Generation.Value = own.Revision, fmt.Sprintf(`{"version":1,"value":{"id":"own","number_floor":%d}}`, test.numberFloor)
+		own.Generation.ModRevision, own.Generation.Value = own.Revision, fmt.Sprintf(`{"version":1,"value":{"id":"own","number_floor":%d}}`, test.minNumber)
 		if err := own.CheckContinued(t.Context(), member); err == nil || errors.Is(err, recovery.ErrDiverged) != test.isDiverged {
 			t.Errorf("check against %s = %v, expected an error that is ErrDiverged: %v", name, err, test.isDiverged)
 		}

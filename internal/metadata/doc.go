@@ -38,7 +38,7 @@
 // # Keys in etcd
 //
 // Each value is {"version": 1, "value": ...}. A node refuses a value of another version. A copy of a write can arrive
-// at any later time, so each has a condition that it and all later writes of its subject make false for good. All keys
+// at any later time, so each has a condition that it and all later writes of its subject make false permanently. All keys
 // are under /bitlark/.
 //
 //   - nodes/member/ID. Value: Role, region, addresses, capacity, boot ID and access settings. Kept: Until the node is
@@ -70,7 +70,7 @@
 //     Kept: Collected.
 //   - last-writer, writer-horizon, collection. Value: The last writer; the revision below which writers are collected;
 //     the time of the last collection. Kept: Replaced.
-//   - generation. Value: Identifies the contents of etcd, with the number floor. After a loss of data, it is the
+//   - generation. Value: Identifies the contents of etcd, with the minimum number. After a loss of data, it is the
 //     fence. Kept: Replaced.
 //   - initialization. Value: Keeps a late bitlark etcd init out of an emptied etcd. Kept: While that command runs.
 //   - relays/REGION. Value: The node that relays the membership to its region. Kept: Replaced.

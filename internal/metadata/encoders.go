@@ -34,8 +34,8 @@ type EncoderRecord struct {
 	Variant EncoderVariant `json:"variant,omitzero"`
 	// Renditions has each variant that a playlist has shown, unless that is index.m3u8. With two or more, Variant is unused.
 	Renditions []EncoderRendition `json:"renditions,omitempty"`
-	// Sections has the initialization sections by file name. The name is "" if it is unknown.
-	Sections map[string][]byte `json:"sections_by_name,omitempty"`
+	// InitSections has the initialization sections by file name. The name is "" if it is unknown.
+	InitSections map[string][]byte `json:"sections_by_name,omitempty"`
 	// Refusal, unless empty, is the reason why no further file of the run is saved.
 	Refusal string `json:"refusal,omitempty"`
 	// HasEnded is true once the run's final playlist has been applied.
@@ -51,8 +51,8 @@ type EncoderVariant struct {
 	// FilePattern is such as "index%d.ts".
 	FilePattern string `json:"file_pattern"`
 	// Playlist is empty if the first file had no playlist.
-	Playlist string `json:"playlist,omitempty"`
-	Section  string `json:"section,omitempty"`
+	Playlist    string `json:"playlist,omitempty"`
+	InitSection string `json:"section,omitempty"`
 	// HasAudio and HasVideo are both false if the tracks are unknown.
 	HasAudio bool `json:"has_audio,omitempty"`
 	HasVideo bool `json:"has_video,omitempty"`
@@ -64,9 +64,9 @@ type EncoderRendition struct {
 	segment.Rendition
 	// Playlist and FilePrefix are empty if the rendition was recovered from the window. FilePrefix precedes the media sequence
 	// number in each file name, and is also empty if the names lack that number.
-	Playlist   string `json:"playlist,omitempty"`
-	FilePrefix string `json:"file_prefix,omitempty"`
-	Section    string `json:"section,omitempty"`
+	Playlist    string `json:"playlist,omitempty"`
+	FilePrefix  string `json:"file_prefix,omitempty"`
+	InitSection string `json:"section,omitempty"`
 	// EndIndex follows the last file once the final playlist has been applied, and is otherwise 0.
 	EndIndex uint64 `json:"end_index,omitempty"`
 }
@@ -74,12 +74,12 @@ type EncoderRendition struct {
 // HasRenditions reports whether the run has several variants.
 func (r EncoderRecord) HasRenditions() bool { return len(r.Renditions) > 1 }
 
-// GetSection returns the initialization section with fileName, or nil.
-func (r EncoderRecord) GetSection(fileName string) []byte {
-	if section, found := r.Sections[fileName]; found {
-		return section
+// GetInitSection returns the initialization section with fileName, or nil.
+func (r EncoderRecord) GetInitSection(fileName string) []byte {
+	if initSection, found := r.InitSections[fileName]; found {
+		return initSection
 	}
-	return r.Sections[""]
+	return r.InitSections[""]
 }
 
 // NeedsRenewal reports whether a running encoder must swap the record to keep it from expiring.

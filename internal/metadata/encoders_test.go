@@ -19,7 +19,7 @@ func TestStoredRunHistoryBecomesAMarkThatExpires(t *testing.T) {
 		{"id":"hls-7","key_digest":"AQ==","last":{"run_name":7,"index":3},"end_index":8,"section":"Ag=="}],"sections":[{"run_name":7,"body":"Ag=="}]}}`)
 	requireSuccess(t, err)
 	actual, err := client.GetEncoder(t.Context(), "s")
-	expected := metadata.EncoderRecord{Revision: actual.Revision, KeyDigest: []byte{1}, RunName: 7, MinIndex: 9, Sections: map[string][]byte{"": {2}}}
+	expected := metadata.EncoderRecord{Revision: actual.Revision, KeyDigest: []byte{1}, RunName: 7, MinIndex: 9, InitSections: map[string][]byte{"": {2}}}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("GetEncoder = %+v, %v, expected %+v", actual, err, expected)
 	}

@@ -41,8 +41,8 @@ func TestKeyNamesOfVersion1(t *testing.T) {
 func TestStreamRecordOfVersion1(t *testing.T) {
 	checkEncoding(t, StreamRecord{
 		Stream: "show", Retired: true, Epoch: 4, Owner: Holder{"a", 1<<64 - 1}, Backup: Holder{"b", 2},
-		Ceiling: 2000, BitrateBps: 6_000_000, Live: true, BroadcastID: "run-2", EndedBroadcasts: []uint64{77}, FirstNumber: 18,
-		Tail: SegmentRecord{Epoch: 3, BroadcastID: "run-1", Index: 16, Info: segment.Info{
+		ReservedLimit: 2000, BitrateBps: 6_000_000, Live: true, BroadcastID: "run-2", EndedBroadcasts: []uint64{77}, FirstNumber: 18,
+		Tail: EntryHeader{Epoch: 3, BroadcastID: "run-1", Index: 16, Info: segment.Info{
 			Number: 17, PreviousNumber: 16, Discontinuity: true, DiscontinuityCount: 1,
 			Duration: 2 * time.Second, ContentType: "video/mp2t", Size: 1500, Digest: segment.Digest{0: 1, 31: 255},
 		}},
@@ -62,13 +62,13 @@ func TestOtherValuesOfVersion1(t *testing.T) {
 		PublicURL: "https://a.example", PeerAddress: "a.example:7070", CapacityBps: 1_000_000_000, Draining: true,
 	}, `{"version":1,"value":{"id":"a","role":"server","region":"east","coordinates":{"latitude":39.5,"longitude":-77.5},"boot_id":7,
 		"public_url":"https://a.example","peer_address":"a.example:7070","capacity_bps":1000000000,"draining":true}}`)
-	checkEncoding(t, Generation{ID: "G", NumberFloor: 9}, `{"version":1,"value":{"id":"G","number_floor":9}}`)
+	checkEncoding(t, Generation{ID: "G", MinNumber: 9}, `{"version":1,"value":{"id":"G","number_floor":9}}`)
 	checkEncoding(t, computeKeyDigest("abc"), `{"version":1,"value":"ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="}`)
 }
 
 func TestFilesOfVersion1(t *testing.T) {
 	for encoded, expected := range map[string]any{
-		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation: Generation{ID: "G", NumberFloor: 9}, Revision: 12},
+		`{"generation":{"id":"G","number_floor":9},"revision":12}`: &Position{Generation: Generation{ID: "G", MinNumber: 9}, Revision: 12},
 		`{"version":1,"created_at":"2027-01-02T03:04:05Z","key_digests":{"show":"AQI="}}`: &Backup{
 			Version: 1, CreatedAt: time.Date(2027, time.January, 2, 3, 4, 5, 0, time.UTC), KeyDigests: map[string][]byte{"show": {1, 2}},
 		},

@@ -8,12 +8,12 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// SegmentRecord describes one entry of a stream's log: a whole segment, or consecutive parts of one. Info is the state of
+// EntryHeader describes one entry of a stream's log: a whole segment, or consecutive parts of one. Info is the state of
 // the segment up to and including the entry.
 //
 // Entries have consecutive positions. A segment of several entries makes the positions run ahead of the numbers, so a position
 // is stored as an offset from a number. All offsets are 0 in a stream without parts.
-type SegmentRecord struct {
+type EntryHeader struct {
 	segment.Info
 	// Epoch is the epoch that assigned the position. An epoch assigns each position at most once.
 	Epoch       uint64
@@ -29,7 +29,7 @@ type SegmentRecord struct {
 	Parts []PartRecord `json:",omitempty"`
 	// Open is nil once the segment is closed. Until then Info.Digest is zero.
 	Open *OpenSegment `json:",omitempty"`
-	// Multiplex is nil unless the entry is of a broadcast with renditions. Each of its sections is a SegmentRecord too.
+	// Multiplex is nil unless the entry is of a broadcast with renditions. Each of its sections is an EntryHeader too.
 	Multiplex *Multiplex `json:",omitempty"`
 	// BodyOffset is where the content of a section begins in the body of its entry.
 	BodyOffset int `json:",omitempty"`
@@ -49,14 +49,14 @@ type OpenSegment struct {
 	PreviousDuration time.Duration `json:",omitempty"`
 }
 
-// GetPosition returns the position of the entry, or 0 for the zero record.
-func (r SegmentRecord) GetPosition() uint64 { return r.Number + r.PositionOffset }
+// GetPosition returns the position of the entry, or 0 for the zero header.
+func (r EntryHeader) GetPosition() uint64 { return r.Number + r.PositionOffset }
 
 // GetStartPosition returns the position of the first entry of the segment.
-func (r SegmentRecord) GetStartPosition() uint64 { return r.GetPosition() - r.EarlierEntryCount }
+func (r EntryHeader) GetStartPosition() uint64 { return r.GetPosition() - r.EarlierEntryCount }
 
 // GetNextNumber returns the number of the segment to which the next position belongs.
-func (r SegmentRecord) GetNextNumber() uint64 {
+func (r EntryHeader) GetNextNumber() uint64 {
 	if r.Open != nil {
 		return r.Number
 	}
@@ -64,7 +64,7 @@ func (r SegmentRecord) GetNextNumber() uint64 {
 }
 
 // GetWholeNumber returns the number of the newest closed segment of the default rendition up to the entry, or 0.
-func (r SegmentRecord) GetWholeNumber() uint64 {
+func (r EntryHeader) GetWholeNumber() uint64 {
 	if r.Multiplex != nil {
 		return r.Multiplex.Tails[0].GetWholeNumber()
 	}
@@ -75,10 +75,10 @@ func (r SegmentRecord) GetWholeNumber() uint64 {
 }
 
 // IsClosedShort reports whether the entry closes its segment before the publisher's last part.
-func (r SegmentRecord) IsClosedShort() bool { return r.PartCount > 0 && len(r.Parts) == 0 }
+func (r EntryHeader) IsClosedShort() bool { return r.PartCount > 0 && len(r.Parts) == 0 }
 
 // ListParts returns Parts, or a whole segment as its only part. An entry with renditions has its parts in its sections.
-func (r SegmentRecord) ListParts() []PartRecord {
+func (r EntryHeader) ListParts() []PartRecord {
 	if r.PartCount > 0 || r.IsGap || r.Multiplex != nil {
 		return r.Parts
 	}
@@ -86,7 +86,7 @@ func (r SegmentRecord) ListParts() []PartRecord {
 }
 
 // FindPart returns the element of ListParts with index.
-func (r SegmentRecord) FindPart(index int) (PartRecord, bool) {
+func (r EntryHeader) FindPart(index int) (PartRecord, bool) {
 	parts := r.ListParts()
 	if found := slices.IndexFunc(parts, func(part PartRecord) bool { return part.Index == index }); found >= 0 {
 		return parts[found], true
@@ -95,7 +95,7 @@ func (r SegmentRecord) FindPart(index int) (PartRecord, bool) {
 }
 
 // GetBodySize returns the size of the entry's own body.
-func (r SegmentRecord) GetBodySize() (size int) {
+func (r EntryHeader) GetBodySize() (size int) {
 	if r.Multiplex != nil {
 		for _, section := range r.ListSections() {
 			size += section.GetBodySize()
@@ -108,7 +108,7 @@ func (r SegmentRecord) GetBodySize() (size int) {
 }
 
 // GetBodyDuration returns the duration of the entry's own body, or of its longest section.
-func (r SegmentRecord) GetBodyDuration() (duration time.Duration) {
+func (r EntryHeader) GetBodyDuration() (duration time.Duration) {
 	if r.Multiplex != nil {
 		for _, section := range r.ListSections() {
 			duration = max(duration, section.GetBodyDuration())
@@ -121,7 +121,7 @@ func (r SegmentRecord) GetBodyDuration() (duration time.Duration) {
 }
 
 // SplitBody returns the parts in body, the entry's own. They share its bytes.
-func (r SegmentRecord) SplitBody(body []byte, savedAt time.Time) (parts []*segment.Part) {
+func (r EntryHeader) SplitBody(body []byte, savedAt time.Time) (parts []*segment.Part) {
 	info := r.Info
 	info.Duration, info.Size, info.Digest, info.Checksum, info.PartCount = 0, 0, segment.Digest{}, 0, 0
 	for _, part := range r.ListParts() {
@@ -151,12 +151,12 @@ type EpochRange struct {
 	// Owner and Backup are the holders of the Epoch of an unresolved range. They determine its observers.
 	Owner  cluster.NodeID `json:"owner,omitempty"`
 	Backup cluster.NodeID `json:"backup,omitempty"`
-	// Witnesses are the holders of Epoch that have not reported their tail of an unresolved range.
-	Witnesses []Holder `json:"witnesses,omitempty"`
+	// UnreportedHolders are the holders of Epoch that have not reported their tail of an unresolved range.
+	UnreportedHolders []Holder `json:"witnesses,omitempty"`
 }
 
 // EndAt returns the positions of r up to last, which is an entry of r.Epoch, as saved ones.
-func (r EpochRange) EndAt(last SegmentRecord) EpochRange {
+func (r EpochRange) EndAt(last EntryHeader) EpochRange {
 	return EpochRange{
 		Epoch: r.Epoch, First: r.First, FirstOffset: r.FirstOffset, Last: last.GetPosition(), LastOffset: last.PositionOffset, EndsOpen: last.Open != nil,
 		HasRenditions: last.Multiplex != nil,
@@ -164,7 +164,7 @@ func (r EpochRange) EndAt(last SegmentRecord) EpochRange {
 }
 
 // StartAfter returns the positions of r above previous, which is an entry of r.Epoch.
-func (r EpochRange) StartAfter(previous SegmentRecord) EpochRange {
+func (r EpochRange) StartAfter(previous EntryHeader) EpochRange {
 	r.First = previous.GetPosition() + 1
 	r.FirstOffset = r.First - previous.GetNextNumber()
 	return r
@@ -178,7 +178,7 @@ func (r EpochRange) GetLastNumber() uint64 { return r.Last - r.LastOffset }
 
 // GetReservedRange returns the positions that r.Epoch may assign.
 func (r StreamRecord) GetReservedRange() EpochRange {
-	return EpochRange{Epoch: r.Epoch, First: r.GetFirstPosition(), FirstOffset: r.PositionOffset, Last: r.Ceiling}
+	return EpochRange{Epoch: r.Epoch, First: r.GetFirstPosition(), FirstOffset: r.PositionOffset, Last: r.ReservedLimit}
 }
 
 // GetLastWholeNumber bounds the segments that r closes. It is below GetFirstNumber if r closes none.

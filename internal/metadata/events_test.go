@@ -100,7 +100,7 @@ func TestEachChangeOfAStreamHasItsEvents(t *testing.T) {
 		{"", func(r *record) { r.Live, r.AwaitsSegment, r.BroadcastID = true, true, "one" }, ""},
 		{"", func(r *record) { r.FailoverReason = "failover" }, ""},
 		{"", func(r *record) { r.AwaitsSegment = false }, "broadcast.started one "},
-		{"", func(r *record) { r.Ceiling++ }, ""},
+		{"", func(r *record) { r.ReservedLimit++ }, ""},
 		{"", func(r *record) { r.FailoverReason = "failover" }, "broadcast.failover one failover"},
 		{"", func(r *record) { r.BroadcastID, r.FailoverReason = "", "jump" }, "broadcast.failover one jump"},
 		{"", func(r *record) { r.BroadcastID = "two" }, "broadcast.ended one replacement,broadcast.started two replacement"},

@@ -23,7 +23,7 @@ func startExternalEtcd(t *testing.T) *metadatatest.Etcd {
 func deleteEmbeddedFloor(t *testing.T, etcd *metadatatest.Etcd) {
 	deletion, err := openMaintenance(t, etcd).GetEtcdClient().Delete(t.Context(), store.ColdStartKey)
 	if requireSuccess(t, err); deletion.Deleted != 1 {
-		t.Fatalf("%d keys were deleted, expected the floor of the embedded member", deletion.Deleted)
+		t.Fatalf("%d keys were deleted, expected the minimum number of the embedded member", deletion.Deleted)
 	}
 }
 
@@ -36,8 +36,8 @@ func TestEmptyNodesDoNotTrustARolledBackExternalEtcd(t *testing.T) {
 	replaceVolume(t, etcd, image)
 	deleteEmbeddedFloor(t, etcd)
 	record := getRecord(t, etcd.StartClient(t, newMember("empty")), "s")
-	if actual := max(record.Ceiling, record.ColdStartFloor); actual < usedCeiling {
-		t.Errorf("the stream continues above number %d, expected at least %d", actual, usedCeiling)
+	if actual := max(record.ReservedLimit, record.ColdStartMinimum); actual < usedReservedLimit {
+		t.Errorf("the stream continues above number %d, expected at least %d", actual, usedReservedLimit)
 	}
 }
 
@@ -46,8 +46,8 @@ func TestStartOfANodeRaisesNoFloorInAnExternalEtcd(t *testing.T) {
 	etcd := startExternalEtcd(t)
 	useNumbers(t, etcd)
 	time.Sleep(leaseResolution)
-	if actual := getRecord(t, etcd.StartClient(t, newMember("later")), "s").ColdStartFloor; actual != 0 {
-		t.Errorf("cold-start floor = %d, expected 0", actual)
+	if actual := getRecord(t, etcd.StartClient(t, newMember("later")), "s").ColdStartMinimum; actual != 0 {
+		t.Errorf("cold-start minimum = %d, expected 0", actual)
 	}
 }
 
@@ -72,7 +72,7 @@ func TestRunningNodeRaisesTheFloorAfterAStartOfAnExternalEtcd(t *testing.T) {
 	}
 }
 
-// writeUptime makes a node on an external etcd raise the floor.
+// writeUptime makes a node on an external etcd raise the minimum number.
 func writeUptime(t *testing.T, h *replayHarness) {
 	h.etcd.IsExternal = true
 	_, stop := h.startNode("external", metadata.Position{})

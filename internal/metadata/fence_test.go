@@ -100,14 +100,14 @@ func TestRightVolumeIsNotFencedAfterAWrongOne(t *testing.T) {
 	})
 	rightVolume := replaceVolume(t, etcd, wrongVolume)
 	early, waitForEarly := runClient("before-the-fence", metadata.Position{})
-	witness, waitForWitness := runClient("witness", position)
+	formerHolder, waitForFormerHolder := runClient("witness", position)
 	_, waitForLate := runClient("after-the-fence", metadata.Position{})
-	waitForFence(t, witness, early)
+	waitForFence(t, formerHolder, early)
 	replaceVolume(t, etcd, rightVolume)
-	waitForWitness()
+	waitForFormerHolder()
 	waitForEarly()
 	waitForLate()
-	for id, previous := range map[cluster.NodeID]*metadata.Client{"witness": witness, "before-the-fence": early} {
+	for id, previous := range map[cluster.NodeID]*metadata.Client{"witness": formerHolder, "before-the-fence": early} {
 		restarted := newBootedClient(id, previous.GetPosition())
 		peertest.StartService(t, restarted.Run)
 		requireSuccess(t, restarted.WaitForRegistration(t.Context()))

@@ -27,11 +27,11 @@ func TestEvidenceOfOneNodeStopsAllNodes(t *testing.T) {
 			options := etcd.NewOptions(t, newMember("witness"))
 			options.Position = running.GetPosition()
 			alterPosition(&options.Position)
-			witness := metadatatest.StartClient(t, options)
-			if actual := witness.GetPosition(); actual != options.Position {
+			formerHolder := metadatatest.StartClient(t, options)
+			if actual := formerHolder.GetPosition(); actual != options.Position {
 				t.Errorf("position after the loss = %+v, expected the evidence %+v", actual, options.Position)
 			}
-			for index, client := range []*metadata.Client{running, witness, etcd.StartClient(t, newMember("new"))} {
+			for index, client := range []*metadata.Client{running, formerHolder, etcd.StartClient(t, newMember("new"))} {
 				watchRecords(t, client)
 				_, _, swapErr := client.SwapStream(t.Context(), record)
 				_, readErr := client.GetStream(t.Context(), "s")

@@ -18,13 +18,13 @@ import (
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
-const usedCeiling = 1000
+const usedReservedLimit = 1000
 
 // useNumbers reserves numbers of the stream "s" in a node that then stops, and returns that node's position.
 func useNumbers(t *testing.T, etcd *metadatatest.Etcd) (position metadata.Position) {
 	t.Run("the only holder", func(t *testing.T) {
 		holder := etcd.StartClient(t, newMember("holder"))
-		swapRecord(t, holder, metadata.StreamRecord{Stream: "s", FirstNumber: 1, Ceiling: usedCeiling})
+		swapRecord(t, holder, metadata.StreamRecord{Stream: "s", FirstNumber: 1, ReservedLimit: usedReservedLimit})
 		position = holder.GetPosition()
 	})
 	return position
@@ -89,8 +89,8 @@ func TestEmptyNodesDoNotTrustAWipedEtcd(t *testing.T) {
 	_, err := openMaintenance(t, etcd).RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion})
 	requireSuccess(t, err)
 	waitForRestore()
-	if record, err := etcd.StartClient(t, newMember("restarted")).GetStream(t.Context(), "s"); err != nil || record.Ceiling < usedCeiling {
-		t.Errorf("record after the restore = %+v, %v; expected a ceiling of at least %d", record, err, usedCeiling)
+	if record, err := etcd.StartClient(t, newMember("restarted")).GetStream(t.Context(), "s"); err != nil || record.ReservedLimit < usedReservedLimit {
+		t.Errorf("record after the restore = %+v, %v; expected a reserved limit of at least %d", record, err, usedReservedLimit)
 	}
 }
 
@@ -101,7 +101,7 @@ func TestEmptyNodesDoNotTrustARolledBackEtcd(t *testing.T) {
 	useNumbers(t, etcd)
 	usedAt := time.Now()
 	replaceVolume(t, etcd, image)
-	if actual := getRecord(t, etcd.StartClient(t, newMember("empty")), "s").ColdStartFloor; actual < uint64(usedAt.UnixMicro()) {
+	if actual := getRecord(t, etcd.StartClient(t, newMember("empty")), "s").ColdStartMinimum; actual < uint64(usedAt.UnixMicro()) {
 		t.Errorf("ColdStartFloor = %d, expected a time after the last use of a number at %v", actual, usedAt)
 	}
 }
@@ -114,8 +114,8 @@ func TestUnsealedSwapFromBeforeAColdStartIsAConflict(t *testing.T) {
 	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
 	outdated.IsUnsealed = true
 	current, swapped, err := etcd.StartClient(t, newMember("b")).SwapStream(t.Context(), outdated)
-	if err != nil || swapped || outdated.ColdStartFloor != 0 {
-		t.Fatalf("swap with ColdStartFloor %d = %v, %v; expected 0 and a conflict", outdated.ColdStartFloor, swapped, err)
+	if err != nil || swapped || outdated.ColdStartMinimum != 0 {
+		t.Fatalf("swap with ColdStartFloor %d = %v, %v; expected 0 and a conflict", outdated.ColdStartMinimum, swapped, err)
 	}
 	current.IsUnsealed = true
 	swapRecord(t, client, current)
@@ -133,13 +133,13 @@ func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
 		})
 	}
 	client := etcd.StartClient(t, newMember("a"))
-	readFloor := func() (floor uint64) {
+	readFloor := func() (minNumber uint64) {
 		testwait.WaitUntil(t, time.Minute, func() error {
 			record, err := client.GetStream(t.Context(), "s")
-			floor = record.ColdStartFloor
+			minNumber = record.ColdStartMinimum
 			return err
 		})
-		return floor
+		return minNumber
 	}
 	for index := range etcd.Members {
 		etcd.StopMember[index]()
@@ -160,7 +160,7 @@ func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
 	}
 }
 
-// The cold-start floor protects only numbers. Records and keys are safe once one node with a later state runs.
+// The cold-start minimum protects only numbers. Records and keys are safe once one node with a later state runs.
 func TestLateNodeFencesARolledBackEtcdThatEmptyNodesUse(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
@@ -187,8 +187,8 @@ func TestInitializationStartsWaitingNodesOnce(t *testing.T) {
 	requireSuccess(t, maintenance.InitializeCluster(t.Context(), 0))
 	requireSuccess(t, client.WaitForRegistration(t.Context()))
 	record, err := client.GetStream(t.Context(), "s")
-	if err != nil || record.Ceiling != 0 {
-		t.Fatalf("record of a new cluster = %+v, %v; expected the ceiling 0", record, err)
+	if err != nil || record.ReservedLimit != 0 {
+		t.Fatalf("record of a new cluster = %+v, %v; expected the reserved limit 0", record, err)
 	}
 	if err := maintenance.InitializeCluster(t.Context(), 0); !errors.Is(err, recovery.ErrAlreadyInitialized) || errors.Is(err, metadata.ErrHistoryLost) {
 		t.Errorf("second initialization = %v, expected only ErrAlreadyInitialized", err)

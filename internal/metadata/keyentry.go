@@ -7,7 +7,7 @@ import (
 )
 
 // firstCountedOrder is the lowest StreamKey.Order that this release assigns. It exceeds the clock readings that
-// 61c0118 has stored as orders, and with a number floor it stays below 2^53, which every JSON tool preserves.
+// 61c0118 has stored as orders, and with a minimum number it stays below 2^53, which every JSON tool preserves.
 const firstCountedOrder = 1 << 52
 
 // KeyEntry is the access state of one stream. Each field has its own order and merges by itself, so a further
@@ -21,9 +21,9 @@ type KeyEntry struct {
 // KeyEntries has a KeyEntry by stream.
 type KeyEntries = map[string]KeyEntry
 
-// computeNextOrder returns the Order of the successor of k above the orders of each history that precedes numberFloor.
-func (k StreamKey) computeNextOrder(numberFloor uint64) uint64 {
-	firstOrder := (firstCountedOrder + numberFloor) &^ 1
+// computeNextOrder returns the Order of the successor of k above the orders of each history that precedes minNumber.
+func (k StreamKey) computeNextOrder(minNumber uint64) uint64 {
+	firstOrder := (firstCountedOrder + minNumber) &^ 1
 	if k.Order == 0 && k.Digest == nil {
 		return firstOrder
 	}

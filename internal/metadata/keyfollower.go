@@ -139,7 +139,7 @@ func (applyEvent eventFunc) ApplyEvents(events []*clientv3.Event) {
 
 func (f *keyFollower) buildCursor(revision int64) KeyCursor {
 	generation := f.keys.etcd.GetPosition().Generation
-	return KeyCursor{generation.ID, generation.NumberFloor, revision}
+	return KeyCursor{generation.ID, generation.MinNumber, revision}
 }
 
 // applyChange merges one revision of revocationKey.

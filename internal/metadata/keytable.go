@@ -16,13 +16,13 @@ const snapshotRecordLength = 16
 // KeyCursor identifies a change of the key table: by its generation, and the revision at which it has modified revocationKey.
 type KeyCursor struct {
 	GenerationID string `json:"generation_id"`
-	NumberFloor  uint64 `json:"number_floor,omitempty"`
+	MinNumber    uint64 `json:"number_floor,omitempty"`
 	Revision     int64  `json:"revision"`
 }
 
 // Compare returns a negative value if c precedes other, a positive one if c follows other, and otherwise 0.
 func (c KeyCursor) Compare(other KeyCursor) int {
-	return cmp.Or(cmp.Compare(c.NumberFloor, other.NumberFloor), cmp.Compare(c.Revision, other.Revision))
+	return cmp.Or(cmp.Compare(c.MinNumber, other.MinNumber), cmp.Compare(c.Revision, other.Revision))
 }
 
 // KeyTableRecord is a part of a stored KeyTable.

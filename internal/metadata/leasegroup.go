@@ -35,7 +35,7 @@ func (r StreamRecord) ListLeaseGroups() []LeaseGroup {
 	if r.Retired || r.Owner.ID == "" {
 		return groups
 	}
-	if r.PreviousJumpQuorum > 0 {
+	if r.PreviousForcedFailoverQuorum > 0 {
 		groups = append(groups, r.buildLeaseGroup(r.PreviousVoters))
 	}
 	return append(groups, r.GetLeaseGroup())

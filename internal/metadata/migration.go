@@ -31,8 +31,8 @@ type storedEncoder struct {
 			RunName uint64 `json:"run_name"`
 			Index   uint64 `json:"index"`
 		} `json:"last"`
-		Section  []byte  `json:"section"`
-		EndIndex *uint64 `json:"end_index"`
+		InitSection []byte  `json:"section"`
+		EndIndex    *uint64 `json:"end_index"`
 	} `json:"runs"`
 }
 
@@ -46,8 +46,8 @@ func (s storedEncoder) migrateRecord() EncoderRecord {
 	if run.EndIndex != nil {
 		record.MinIndex = max(record.MinIndex, *run.EndIndex+1)
 	}
-	if run.Section != nil {
-		record.Sections = map[string][]byte{"": run.Section}
+	if run.InitSection != nil {
+		record.InitSections = map[string][]byte{"": run.InitSection}
 	}
 	return record
 }

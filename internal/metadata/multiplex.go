@@ -13,7 +13,7 @@ import (
 type Multiplex struct {
 	// Tails has the newest section of each rendition, which may be in an earlier entry. Until a rendition has one, its element is
 	// the section of an earlier broadcast that it continues, or zero. The RenditionRef of each is zero.
-	Tails []SegmentRecord
+	Tails []EntryHeader
 	// Pending has the numbers that some rendition has not closed, consecutive and ascending.
 	Pending []PendingNumber `json:",omitempty"`
 }
@@ -34,60 +34,60 @@ type PendingNumber struct {
 	IsComplete bool `json:",omitempty"`
 }
 
-// FindNextPending returns the lowest element of m.Pending that the rendition with index has not closed, or nil.
-func (m Multiplex) FindNextPending(index int) *PendingNumber {
+// FindNextPending returns the lowest element of m.Pending that the rendition with renditionIndex has not closed, or nil.
+func (m Multiplex) FindNextPending(renditionIndex int) *PendingNumber {
 	for offset := range m.Pending {
-		if pending := &m.Pending[offset]; pending.Number >= m.Tails[index].GetNextNumber() {
+		if pending := &m.Pending[offset]; pending.Number >= m.Tails[renditionIndex].GetNextNumber() {
 			return pending
 		}
 	}
 	return nil
 }
 
-// HasOpenSegment reports whether the rendition with index has saved parts of a pending number, and not closed it.
-func (m Multiplex) HasOpenSegment(index int) bool {
-	next := m.FindNextPending(index)
-	return next != nil && next.Number == m.Tails[index].Number
+// HasOpenSegment reports whether the rendition with renditionIndex has saved parts of a pending number, and not closed it.
+func (m Multiplex) HasOpenSegment(renditionIndex int) bool {
+	next := m.FindNextPending(renditionIndex)
+	return next != nil && next.Number == m.Tails[renditionIndex].Number
 }
 
-// IsPending reports whether the rendition with index has yet to close number, which another or it has begun.
-func (m Multiplex) IsPending(index int, number uint64) bool {
-	next := m.FindNextPending(index)
+// IsPending reports whether the rendition with renditionIndex has yet to close number, which another or it has begun.
+func (m Multiplex) IsPending(renditionIndex int, number uint64) bool {
+	next := m.FindNextPending(renditionIndex)
 	return next != nil && next.Number <= number && number <= m.Pending[len(m.Pending)-1].Number
 }
 
-// GetRenditionTail returns the newest section up to r of the rendition with index. Without renditions, that is r.
-func (r SegmentRecord) GetRenditionTail(index int) SegmentRecord {
+// GetRenditionTail returns the newest section up to r of the rendition with renditionIndex. Without renditions, that is r.
+func (r EntryHeader) GetRenditionTail(renditionIndex int) EntryHeader {
 	if r.Multiplex == nil {
 		return r
 	}
-	tail := r.Multiplex.Tails[index]
-	tail.Renditions, tail.RenditionIndex = r.Renditions, index
+	tail := r.Multiplex.Tails[renditionIndex]
+	tail.Renditions, tail.RenditionIndex = r.Renditions, renditionIndex
 	return tail
 }
 
 // SelectRenditionTail is GetRenditionTail for the rendition that selector resolves to.
-func (r SegmentRecord) SelectRenditionTail(selector string) SegmentRecord {
-	index, _ := r.Renditions.FindIndex(selector)
-	return r.GetRenditionTail(index)
+func (r EntryHeader) SelectRenditionTail(selector string) EntryHeader {
+	renditionIndex, _ := r.Renditions.FindIndex(selector)
+	return r.GetRenditionTail(renditionIndex)
 }
 
 // ListSections returns the sections of the entry. Without renditions, the entry is its only section.
-func (r SegmentRecord) ListSections() []SegmentRecord {
+func (r EntryHeader) ListSections() []EntryHeader {
 	if r.Multiplex == nil {
-		return []SegmentRecord{r}
+		return []EntryHeader{r}
 	}
-	var sections []SegmentRecord
-	for index := range r.Multiplex.Tails {
-		if r.Multiplex.Tails[index].GetPosition() == r.GetPosition() {
-			sections = append(sections, r.GetRenditionTail(index))
+	var sections []EntryHeader
+	for renditionIndex := range r.Multiplex.Tails {
+		if r.Multiplex.Tails[renditionIndex].GetPosition() == r.GetPosition() {
+			sections = append(sections, r.GetRenditionTail(renditionIndex))
 		}
 	}
 	return sections
 }
 
 // FindSection returns the section of the entry whose rendition has exactly name, which is "" without renditions.
-func (r SegmentRecord) FindSection(name string) (section SegmentRecord, found bool) {
+func (r EntryHeader) FindSection(name string) (section EntryHeader, found bool) {
 	section = r.SelectRenditionTail(name)
 	return section, section.GetRenditionName() == name && section.GetPosition() == r.GetPosition()
 }

@@ -35,7 +35,7 @@ func buildOutboxWrites(now time.Time, stream string, events ...api.Event) []clie
 // announceChanges returns the events of a swap to r, and updates r.Announced to match them.
 func (r *StreamRecord) announceChanges(now time.Time) (events []api.Event) {
 	isLive, reason := r.GetLocation().Live && !r.Retired, ""
-	// A jump clears BroadcastID, but the stream stays live until its timeout or its next broadcast.
+	// A forced failover clears BroadcastID, but the stream stays live until its timeout or its next broadcast.
 	if isLive && r.Announced.StartedAtMillis != 0 && r.BroadcastID != "" && r.BroadcastID != r.Announced.ID {
 		reason = api.EventReasonReplacement
 	}

@@ -39,17 +39,17 @@ func TestRestoreWaitsForTheFenceOfRunningNodes(t *testing.T) {
 	requireSuccess(t, running.WaitForRegistration(t.Context()))
 	options.Position = running.GetPosition()
 	options.Position.Revision += 1000
-	witness := newClient(t, options)
-	var waitForWitness func()
+	formerHolder := newClient(t, options)
+	var waitForFormerHolder func()
 	fenceEtcd := sync.OnceFunc(func() {
-		waitForWitness = runUntilRestored(t, witness)
-		_ = witness.WaitForRegistration(t.Context()) // The restore fails without the fence.
+		waitForFormerHolder = runUntilRestored(t, formerHolder)
+		_ = formerHolder.WaitForRegistration(t.Context()) // The restore fails without the fence.
 	})
 	maintenance := openMaintenance(t, etcd)
 	maintenance.WrapKV(func(next etcdserverpb.KVClient) etcdserverpb.KVClient { return observedKV{next, fenceEtcd} })
 	_, err := maintenance.RestoreBackup(t.Context(), time.Now(), metadata.Backup{Version: store.FormatVersion})
 	requireSuccess(t, err)
-	waitForWitness()
+	waitForFormerHolder()
 	waitForRunningNode()
 }
 

@@ -8,8 +8,8 @@ type PlaylistState struct {
 	FinalNumber uint64 `json:"final_number,omitempty"`
 	// SequenceOffset is the segment.Timeline.SequenceOffset of the numbers that the epoch assigns.
 	SequenceOffset uint64 `json:"sequence_offset,omitempty"`
-	// SequenceCeiling is the highest reserved media sequence number. Unlike StreamRecord.Ceiling, no number floor raises it.
-	SequenceCeiling uint64 `json:"sequence_ceiling,omitempty"`
+	// ReservedSequenceLimit is the highest reserved media sequence number. Unlike StreamRecord.ReservedLimit, no minimum number raises it.
+	ReservedSequenceLimit uint64 `json:"sequence_ceiling,omitempty"`
 	// MaxDuration is the longest rounded duration that an owner has recorded of the segments after StreamRecord.Tail.
 	MaxDuration time.Duration `json:"max_duration_nanos,omitempty"`
 }

@@ -17,9 +17,9 @@ type StreamRecord struct {
 	ExpiredHolders []Holder `json:"-"`
 	// RemovedHolders is a further condition of a swap: none of these servers is registered. It is not stored.
 	RemovedHolders []cluster.NodeID `json:"-"`
-	// ColdStartFloor is above every number that was assigned before etcd's last cold start, or 0 if it has had none. It is not stored.
-	ColdStartFloor uint64 `json:"-"`
-	// IsUnsealed marks the swap of an epoch that follows no seal. That swap is a conflict if ColdStartFloor is outdated. It is not stored.
+	// ColdStartMinimum is above every number that was assigned before etcd's last cold start, or 0 if it has had none. It is not stored.
+	ColdStartMinimum uint64 `json:"-"`
+	// IsUnsealed marks the swap of an epoch that follows no seal. That swap is a conflict if ColdStartMinimum is outdated. It is not stored.
 	IsUnsealed bool `json:"-"`
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool `json:"-"`
@@ -39,18 +39,18 @@ type StreamRecord struct {
 	Owner  Holder `json:"owner"`
 	Backup Holder `json:"backup"`
 	// Voters are other server processes. Without etcd, the holders need a vote from more than
-	// len(Voters)-JumpQuorum of them. Closing Epoch while both holders are silent needs JumpQuorum votes.
-	Voters     []Holder `json:"voters,omitempty"`
-	JumpQuorum int      `json:"jump_quorum,omitempty"`
-	// PreviousVoters and PreviousJumpQuorum are a further quorum that closing Epoch needs, until both holders know Voters.
-	PreviousVoters     []Holder `json:"previous_voters,omitempty"`
-	PreviousJumpQuorum int      `json:"previous_jump_quorum,omitempty"`
+	// len(Voters)-ForcedFailoverQuorum of them. Closing Epoch while both holders are unresponsive needs ForcedFailoverQuorum votes.
+	Voters               []Holder `json:"voters,omitempty"`
+	ForcedFailoverQuorum int      `json:"jump_quorum,omitempty"`
+	// PreviousVoters and PreviousForcedFailoverQuorum are a further quorum that closing Epoch needs, until both holders know Voters.
+	PreviousVoters               []Holder `json:"previous_voters,omitempty"`
+	PreviousForcedFailoverQuorum int      `json:"previous_jump_quorum,omitempty"`
 	// ColocatedVoters maps each of Voters and PreviousVoters that is in a holder's failure domain to that holder.
 	ColocatedVoters map[cluster.NodeID]cluster.NodeID `json:"colocated_voters,omitempty"`
-	// Ceiling is the highest reserved position, and so bounds the numbers too. It outlives the broadcast.
-	Ceiling    uint64 `json:"ceiling"`
-	BitrateBps int64  `json:"bitrate_bps"`
-	Live       bool   `json:"live"`
+	// ReservedLimit is the highest reserved position, and so bounds the numbers too. It outlives the broadcast.
+	ReservedLimit uint64 `json:"ceiling"`
+	BitrateBps    int64  `json:"bitrate_bps"`
+	Live          bool   `json:"live"`
 	// Renditions are those of the newest broadcast. BitrateBps is that of the default one.
 	Renditions segment.Renditions `json:"renditions,omitzero"`
 	// BroadcastID names the broadcast that may upload in Epoch. It is empty if none may.
@@ -80,7 +80,7 @@ type StreamRecord struct {
 	// PositionOffset is the first position that Epoch assigns, minus FirstNumber.
 	PositionOffset uint64 `json:"position_offset,omitempty"`
 	// Tail is the newest entry known to be saved before Epoch. Its Number is 0 if there is none.
-	Tail SegmentRecord `json:"tail,omitzero"`
+	Tail EntryHeader `json:"tail,omitzero"`
 	// ExpiredThrough is a lower bound of the highest position that has left the window.
 	ExpiredThrough uint64 `json:"expired_through,omitempty"`
 	// Ranges are the closed positions above ExpiredThrough, ascending. A closed position in no range

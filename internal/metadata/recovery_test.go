@@ -135,8 +135,8 @@ func TestColdStartDiscardsTheReportsAndRemovalsOfARestore(t *testing.T) {
 	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
 	reportServer(t, etcd, "c", metadata.RetainedHistory{Servers: []cluster.NodeID{"c"}})
 	checkMissingServers(t, etcd, "a", "b")
-	if result, err := openMaintenance(t, etcd).FinishRestore(t.Context()); err != nil || result.NumberFloor < uint64(restartedAt.UnixMicro()) {
-		t.Errorf("result = %+v (%v), expected a number floor from after %v", result, err, restartedAt)
+	if result, err := openMaintenance(t, etcd).FinishRestore(t.Context()); err != nil || result.MinNumber < uint64(restartedAt.UnixMicro()) {
+		t.Errorf("result = %+v (%v), expected a minimum number from after %v", result, err, restartedAt)
 	}
 }
 

@@ -43,7 +43,7 @@ func (c recoveryNode) WriteKeysBack(ctx context.Context, open store.Fence) error
 	return c.republishKeys(ctx, open)
 }
 
-func (c recoveryNode) MergeContents(ctx context.Context, encodedBackup json.RawMessage, numberFloor uint64, mergingValue string) ([]clientv3.Op, []string, error) {
+func (c recoveryNode) MergeContents(ctx context.Context, encodedBackup json.RawMessage, minNumber uint64, mergingValue string) ([]clientv3.Op, []string, error) {
 	var backup Backup
 	if err := json.Unmarshal(encodedBackup, &backup); err != nil {
 		return nil, nil, fmt.Errorf("decode the stored backup: %w", err)
@@ -52,7 +52,7 @@ func (c recoveryNode) MergeContents(ctx context.Context, encodedBackup json.RawM
 	if err != nil {
 		return nil, nil, err
 	}
-	writes, err := c.buildRecordWrites(ctx, numberFloor, backup, takedowns)
+	writes, err := c.buildRecordWrites(ctx, minNumber, backup, takedowns)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read the stream records: %w", err)
 	}

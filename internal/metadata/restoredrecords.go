@@ -62,10 +62,10 @@ func (c *StreamStore) listHistories(ctx context.Context, recorded map[string]Str
 	return histories, nil
 }
 
-// buildRecordWrites returns the writes that bring each stream into the generation of numberFloor. A stream keeps
+// buildRecordWrites returns the writes that bring each stream into the generation of minNumber. A stream keeps
 // its newest republished record, unless etcd, backup or takedowns show that its epoch is obsolete. Any other
 // gets a retired record without a window.
-func (c *StreamStore) buildRecordWrites(ctx context.Context, numberFloor uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
+func (c *StreamStore) buildRecordWrites(ctx context.Context, minNumber uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
 	histories, err := c.listHistories(ctx, backup.Histories)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (c *StreamStore) buildRecordWrites(ctx context.Context, numberFloor uint64,
 	}
 	records := make(map[string]StreamRecord)
 	for stream, history := range histories {
-		record := newAbsentRecord(stream, numberFloor)
+		record := newAbsentRecord(stream, minNumber)
 		record.Retired, record.Epoch, record.EndedBroadcasts = true, history.getObsoleteEpoch(), slices.Clone(history.EndedBroadcasts)
 		records[stream] = record
 	}

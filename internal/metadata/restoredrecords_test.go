@@ -20,8 +20,8 @@ func getRecord(t *testing.T, client *metadata.Client, stream string) metadata.St
 // restoreWith fences the etcd of h, republishes records and restores backup. It returns a node of the new generation.
 func restoreWith(t *testing.T, h *replayHarness, position metadata.Position, backup metadata.Backup, records ...metadata.StreamRecord) *metadata.Client {
 	position.Revision += 1000
-	witness, stop := h.startNode("a", position)
-	requireSuccess(t, witness.RepublishRecords(t.Context(), records))
+	formerHolder, stop := h.startNode("a", position)
+	requireSuccess(t, formerHolder.RepublishRecords(t.Context(), records))
 	stop()
 	backup.Version = store.FormatVersion
 	_, err := h.maintenance.RestoreBackup(t.Context(), time.Now(), backup)
@@ -42,25 +42,25 @@ func TestRestoreKeepsNoRecordOfAClosedEpoch(t *testing.T) {
 	outdatedStreams := []string{"retired-in-etcd", "later-in-etcd", "retired-in-backup", "taken-down"}
 	var held []metadata.StreamRecord
 	for _, stream := range append(outdatedStreams, "current") {
-		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: 2, Live: true, BroadcastID: "first", Ceiling: 100})
+		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: 2, Live: true, BroadcastID: "first", ReservedLimit: 100})
 	}
 	client = restoreWith(t, h, client.GetPosition(), metadata.Backup{
 		Takedowns: map[string]metadata.Takedown{"taken-down": {Epoch: 3}},
 		Histories: map[string]metadata.StreamHistory{"retired-in-backup": {ClosedEpoch: 3, EndedBroadcasts: ended}},
 	}, held...)
 
-	floor := client.GetPosition().Generation.NumberFloor
+	minNumber := client.GetPosition().Generation.MinNumber
 	for _, stream := range outdatedStreams {
-		if actual := getRecord(t, client, stream); !actual.Retired || actual.Live || actual.Epoch < 2 || actual.FirstNumber != floor+1 || (stream != "taken-down" && !slices.Equal(actual.EndedBroadcasts, ended)) {
-			t.Errorf("record = %+v, expected it retired from epoch 2, above the floor and with its ended broadcasts", actual)
+		if actual := getRecord(t, client, stream); !actual.Retired || actual.Live || actual.Epoch < 2 || actual.FirstNumber != minNumber+1 || (stream != "taken-down" && !slices.Equal(actual.EndedBroadcasts, ended)) {
+			t.Errorf("record = %+v, expected it retired from epoch 2, above the minimum number and with its ended broadcasts", actual)
 		}
 	}
 	if actual := getRecord(t, client, "current"); !actual.Live {
 		t.Errorf("record = %+v, expected the republished one", actual)
 	}
 	requireSuccess(t, client.TakeDownStream(t.Context(), "current", ownership.BuildTakedownRecord))
-	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < floor || actual.Epoch <= floor {
-		t.Errorf("record after a takedown = %+v, expected it to close all epochs and numbers up to %d", actual, floor)
+	if actual := getRecord(t, client, "current"); actual.ExpiredThrough < minNumber || actual.Epoch <= minNumber {
+		t.Errorf("record after a takedown = %+v, expected it to close all epochs and numbers up to %d", actual, minNumber)
 	}
 }
 
@@ -69,21 +69,21 @@ func TestRestoreKeepsTheWindowAndTheEndIfTheHoldersAreOneEpochBehind(t *testing.
 	t.Parallel()
 	ended := []uint64{metadata.HashBroadcastID("first")}
 	buildHeld := func(stream string) metadata.StreamRecord {
-		return metadata.StreamRecord{Stream: stream, Epoch: 1, Live: true, BroadcastID: "first", Ceiling: 100}
+		return metadata.StreamRecord{Stream: stream, Epoch: 1, Live: true, BroadcastID: "first", ReservedLimit: 100}
 	}
 	lost, h := newReplayHarness(t), newReplayHarness(t)
 	lostClient, _ := lost.startNode("a", metadata.Position{})
 	client, stop := h.startNode("a", metadata.Position{})
 	streams := map[string]*metadata.Client{"republished": lostClient, "in-etcd": client}
 	for stream, writer := range streams {
-		swapRecord(t, writer, metadata.StreamRecord{Stream: stream, Epoch: 2, Ceiling: 100, EndedBroadcasts: ended})
+		swapRecord(t, writer, metadata.StreamRecord{Stream: stream, Epoch: 2, ReservedLimit: 100, EndedBroadcasts: ended})
 	}
 	stop()
 	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
 	requireSuccess(t, err)
 	client = restoreWith(t, h, client.GetPosition(), backup, buildHeld("republished"), buildHeld("in-etcd"))
 	for stream := range streams {
-		if actual := getRecord(t, client, stream); actual.Retired || actual.Live || actual.Ceiling != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
+		if actual := getRecord(t, client, stream); actual.Retired || actual.Live || actual.ReservedLimit != 100 || !slices.Equal(actual.EndedBroadcasts, ended) {
 			t.Errorf("record = %+v, expected an offline one with the window and the ended broadcast", actual)
 		}
 	}
@@ -101,7 +101,7 @@ func TestRestoreKeepsTheRecordOfEachEpochWithSegmentsInTheWindow(t *testing.T) {
 	heldEpochs := map[string]uint64{"in-window": 3, "expired": 2}
 	for stream, epoch := range heldEpochs {
 		swapRecord(t, lostClient, metadata.StreamRecord{Stream: stream, Epoch: 7, EndedBroadcasts: ended, Ranges: []metadata.EpochRange{{Epoch: 3, First: 5, Last: 9}}})
-		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: epoch, Live: true, BroadcastID: "first", Ceiling: 100, EndedBroadcasts: ended[:1]})
+		held = append(held, metadata.StreamRecord{Stream: stream, Epoch: epoch, Live: true, BroadcastID: "first", ReservedLimit: 100, EndedBroadcasts: ended[:1]})
 	}
 	backup, err := lost.maintenance.CreateBackup(t.Context(), time.Now())
 	requireSuccess(t, err)

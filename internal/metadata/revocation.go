@@ -14,7 +14,7 @@ import (
 // unconfirmedPrefix has Revocation.Unconfirmed, so that a repeated call finds the servers that must confirm a takedown.
 const unconfirmedPrefix = store.KeyRoot + "unconfirmed-takedowns/"
 
-// Revocation brings the current key, takedown and access of a stream to a holder, which may be cut off from etcd.
+// Revocation brings the current key, takedown and access of a stream to a holder, which may be partitioned from etcd.
 type Revocation struct {
 	Stream       string                `json:"stream"`
 	GenerationID string                `json:"generation_id"`

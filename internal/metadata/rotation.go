@@ -36,7 +36,7 @@ func (c *CommandStore) RotateKey(ctx context.Context, stream string) (string, er
 }
 
 func (c *CommandStore) getNextOrder(current StreamKey) uint64 {
-	return current.computeNextOrder(c.etcd.GetLostHistoryFloor())
+	return current.computeNextOrder(c.etcd.GetLostHistoryBound())
 }
 
 func (c *CommandStore) newReplacementQueue() *batching.Queue[streamWrite, int64] {

@@ -33,7 +33,7 @@ type StreamStore struct {
 }
 
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
-// A stream without a record has Revision 0, and continues above the generation's NumberFloor.
+// A stream without a record has Revision 0, and continues above the generation's MinNumber.
 func (c *StreamStore) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
 	record, _, err := c.readStream(ctx, stream, c.newStreamReader(stream))
 	return record, err
@@ -47,9 +47,9 @@ func (c *StreamStore) newStreamReader(stream string) store.CommitFunc {
 
 // readStream is GetStream in a transaction of commit. It also returns the responses to otherReads, which share that transaction.
 func (c *StreamStore) readStream(ctx context.Context, stream string, commit store.CommitFunc, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
-	floor, isFull := c.etcd.GetPosition().Generation.NumberFloor, c.etcd.StartAlarmCheck(ctx)
+	minNumber, isFull := c.etcd.GetPosition().Generation.MinNumber, c.etcd.StartAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
-	if floor > 0 {
+	if minNumber > 0 {
 		reads = append(reads, clientv3.OpGet(getEndedPrefix(stream), clientv3.WithPrefix()))
 	}
 	cached, _ := c.keys.cache.getEntry(stream)
@@ -67,7 +67,7 @@ func (c *StreamStore) readStream(ctx context.Context, stream string, commit stor
 	if record.NeedsKey { // No swap has stored the end of a takedown.
 		c.retained.observeRecord(record)
 	}
-	if floor > 0 {
+	if minNumber > 0 {
 		record.addEndedBroadcasts(result.Responses[2])
 	}
 	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
@@ -123,12 +123,12 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outbo
 		if err := c.etcd.DetectColdStart(ctx); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
-		conditions = append(conditions, store.CompareColdStartFloor(record.ColdStartFloor))
+		conditions = append(conditions, store.CompareColdStartMinimum(record.ColdStartMinimum))
 	}
 	conflictReads := append(buildStreamReads(record.Stream), clientv3.OpGet(accessPrefix+record.Stream))
 	// The caller's record may lack the end of its broadcast: only GetStream adds the ends from before a restore.
 	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
-	checksEnd := c.etcd.GetPosition().Generation.NumberFloor > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
+	checksEnd := c.etcd.GetPosition().Generation.MinNumber > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
 	if checksEnd {
 		conditions, conflictReads = append(conditions, store.CompareRevision(end.getKey(), 0)), append(conflictReads, clientv3.OpGet(end.getKey()))
 	}
@@ -195,21 +195,21 @@ func buildStreamReads(stream string) []clientv3.Op {
 
 func (c *StreamStore) decodeStreamReads(stream string, responses []*etcdserverpb.ResponseOp) (record StreamRecord, err error) {
 	known := c.etcd.GetHistory()
-	record = newAbsentRecord(stream, known.Position.Generation.NumberFloor)
+	record = newAbsentRecord(stream, known.Position.Generation.MinNumber)
 	for _, response := range responses {
 		if entries := response.GetResponseRange().Kvs; len(entries) > 0 {
 			record, err = decodeStream(entries[0])
 			break
 		}
 	}
-	record.ColdStartFloor = known.ColdStartFloor
+	record.ColdStartMinimum = known.ColdStartMinimum
 	return record, err
 }
 
-func newAbsentRecord(stream string, floor uint64) StreamRecord {
+func newAbsentRecord(stream string, minNumber uint64) StreamRecord {
 	record := StreamRecord{Stream: stream}
-	if floor > 0 {
-		record.Epoch, record.Ceiling, record.ExpiredThrough, record.FirstNumber = floor, floor, floor, floor+1
+	if minNumber > 0 {
+		record.Epoch, record.ReservedLimit, record.ExpiredThrough, record.FirstNumber = minNumber, minNumber, minNumber, minNumber+1
 	}
 	return record
 }

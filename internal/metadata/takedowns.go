@@ -12,7 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// takedownPrefix is never deleted from, because a node may be cut off for any length of time.
+// takedownPrefix is never deleted from, because a node may be partitioned for any length of time.
 const takedownPrefix = store.KeyRoot + "takedowns/"
 
 // Takedown is the latest takedown of a stream.
@@ -34,8 +34,8 @@ func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retire
 			return streamChange{}, err
 		}
 		current := previous.Record
-		floor := c.etcd.GetLostHistoryFloor() // The record may be older than lost ones.
-		current.Epoch, current.Ceiling = max(current.Epoch, floor), max(current.Ceiling, floor)
+		minNumber := c.etcd.GetLostHistoryBound() // The record may be older than lost ones.
+		current.Epoch, current.ReservedLimit = max(current.Epoch, minNumber), max(current.ReservedLimit, minNumber)
 		retired := retireRecord(current)
 		retired.Writer, retired.NeedsKey, retired.Announced = c.etcd.GetWriter(), true, AnnouncedBroadcast{}
 		events := append(current.Announced.listEndEvents(api.EventReasonTakedown), api.Event{Type: api.EventTakenDown})

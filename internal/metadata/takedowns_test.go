@@ -18,13 +18,13 @@ import (
 func TestNoEpochFollowsATakedownWithoutANewKey(t *testing.T) {
 	t.Parallel()
 	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a"))
-	previous := swapRecord(t, client, metadata.StreamRecord{Stream: "s", Live: true, Epoch: 1, FirstNumber: 1, Ceiling: 1000})
+	previous := swapRecord(t, client, metadata.StreamRecord{Stream: "s", Live: true, Epoch: 1, FirstNumber: 1, ReservedLimit: 1000})
 	if err := client.TakeDownStream(t.Context(), "s", ownership.BuildTakedownRecord); err != nil {
 		t.Fatal(err)
 	}
 	record, isSwapped, err := client.SwapStream(t.Context(), previous)
 	if err != nil || isSwapped || !record.Retired || record.FirstNumber != 1001 {
-		t.Fatalf("swap by the former owner = %+v, %t, %v; expected a conflict with a retired record above the ceiling", record, isSwapped, err)
+		t.Fatalf("swap by the former owner = %+v, %t, %v; expected a conflict with a retired record above the reserved limit", record, isSwapped, err)
 	}
 	record.Retired, record.Live = false, true
 	if _, _, err := client.SwapStream(t.Context(), record); !errors.Is(err, metadata.ErrInvalidKey) {
@@ -84,7 +84,7 @@ func TestRevocationsAfterAColdStartOutrankALostHistory(t *testing.T) {
 		lostEntries[stream] = metadata.KeyEntry{Key: rotateKey(earlier, stream)}
 	}
 	lostNumber := uint64(time.Now().UnixMicro())
-	lostRecord := swapRecord(t, earlier, metadata.StreamRecord{Stream: "removed", Live: true, Epoch: 5, FirstNumber: 1, Ceiling: lostNumber})
+	lostRecord := swapRecord(t, earlier, metadata.StreamRecord{Stream: "removed", Live: true, Epoch: 5, FirstNumber: 1, ReservedLimit: lostNumber})
 	stopEarlier()
 	replaceVolume(t, etcd, oldVolume)
 

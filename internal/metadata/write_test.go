@@ -60,7 +60,7 @@ func TestLateCopiesOfAllWritesChangeNothing(t *testing.T) {
 			writeMembers(t, h, client)
 			(&collector{client, time.Now()}).collectAfterDays(t, 0, 30)
 			h.checkReplay("a garbage collection")
-			_ = store.RaiseColdStartFloor(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
+			_ = store.RaiseColdStartMinimum(t.Context(), clientv3.NewKVFromKVClient(h.wrapKV(clientv3.RetryKVClient(h.direct)), nil), time.Now()) // With repeats, the applied write fails.
 			h.checkReplay("a cold start")
 			writeUptime(t, h)
 			stop()
@@ -147,12 +147,12 @@ func writeRestores(t *testing.T, h *replayHarness, position metadata.Position) {
 	requireSuccess(t, err)
 	backup.KeyDigests["lost"] = make([]byte, 32)
 	position.Revision += 1000
-	witness, stop := h.startNode("a", position)
+	formerHolder, stop := h.startNode("a", position)
 	h.checkReplay("a fence")
 	for epoch := range uint64(2) {
-		requireSuccess(t, witness.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
-		witness.GetKeyTable().MergeEntries(metadata.KeyEntries{"removed": {Takedown: metadata.Takedown{Epoch: epoch + 1}}})
-		requireSuccess(t, witness.RepublishKeys(t.Context()))
+		requireSuccess(t, formerHolder.RepublishRecords(t.Context(), []metadata.StreamRecord{{Stream: "held", Epoch: epoch + 1}}))
+		formerHolder.GetKeyTable().MergeEntries(metadata.KeyEntries{"removed": {Takedown: metadata.Takedown{Epoch: epoch + 1}}})
+		requireSuccess(t, formerHolder.RepublishKeys(t.Context()))
 		h.checkReplay("a write-back")
 	}
 	stop()

@@ -58,9 +58,9 @@ func (s *server) followTakedowns(dataDirectory string) {
 	s.isRecovering = func() bool { return !s.process.areTakedownsRecovered.Load() && s.metadata.IsHistoryLost() }
 }
 
-// mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the floor.
+// mayBeTakenDown implements ingest.Options.MayBeTakenDown. etcd has every takedown of a number above the minimum number.
 func (s *server) mayBeTakenDown(number uint64) bool {
-	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.NumberFloor)
+	return !s.process.areTakedownsRecovered.Load() && (s.metadata.IsHistoryLost() || number <= s.metadata.GetPosition().Generation.MinNumber)
 }
 
 // waitUntilSaved returns nil once the disk has each entry that the key table has at the call.

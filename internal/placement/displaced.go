@@ -12,17 +12,17 @@ import (
 // meanwhile. journal/displaced-priority.md explains the rules in this file.
 const DisplacedPriorityDuration = 3 * time.Second
 
-// withholdCapacity divides the viewers of newly silent servers among the others, whose next reports
+// withholdCapacity divides the viewers of newly unresponsive servers among the others, whose next reports
 // then offer that much less to new viewers. A raid could otherwise fill the region in the 2 s before
 // those viewers time out.
 func (r *planningRound) withholdCapacity() {
-	var silentBps int64
+	var unresponsiveBps int64
 	for _, server := range r.topology.servers {
 		if expiresAt := instant(server.expiresAt.Load()); !r.areReportsLate && expiresAt != 0 && expiresAt <= r.now && r.now < expiresAt+DisplacedPriorityDuration {
-			silentBps += server.load.ViewerBps
+			unresponsiveBps += server.load.ViewerBps
 		}
 	}
-	r.policy.withheldBps = silentBps / max(int64(r.policy.availableServerCount.Load()), 1)
+	r.policy.withheldBps = unresponsiveBps / max(int64(r.policy.availableServerCount.Load()), 1)
 }
 
 func (l *lookup) isHeldForDisplacedViewers() bool {

@@ -9,16 +9,16 @@ import (
 )
 
 func TestRegionWithOnlySlowServersStaysInItsEntryList(t *testing.T) {
-	for _, isSilent := range []bool{true, false} {
+	for _, isUnresponsive := range []bool{true, false} {
 		f := newFixture(t, 1, DefaultSettings())
 		f.addSummary("near", 1000)
 		f.joinViewers(20, 1)
 		f.advanceTime(time.Minute)
-		f.servers[0].silent, f.servers[0].stale = isSilent, true
+		f.servers[0].silent, f.servers[0].stale = isUnresponsive, true
 		f.advanceTime(3 * time.Second)
 		policy := f.policies[0].(*regionPolicy)
 		if entries := policy.ListEntryServers(f.now, policy.self.Region); len(entries) != 1 {
-			t.Errorf("entry servers with isSilent %t = %v, expected the region's server", isSilent, entries)
+			t.Errorf("entry servers with isSilent %t = %v, expected the region's server", isUnresponsive, entries)
 		}
 	}
 }

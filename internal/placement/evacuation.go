@@ -29,10 +29,10 @@ func (p *regionPolicy) isIsolated(now instant) bool {
 	return p.degraded.Load() && offersExpireAt != 0 && now >= offersExpireAt
 }
 
-// mayBeCutOff reports whether a lack of all summaries more likely means a partition of this region than
+// mayBePartitioned reports whether a lack of all summaries more likely means a partition of this region than
 // the failure of the others. Its servers then reserve capacity to repair all of their streams, and
 // can be full for seconds before the region is degraded.
-func (l *lookup) mayBeCutOff() bool {
+func (l *lookup) mayBePartitioned() bool {
 	return l.policy.offersExpireAt.Load() != 0 && len(l.listRegions()) > 2 && !l.isHeldForDisplacedViewers()
 }
 

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-func (f *fixture) setSilence(isSilent bool) {
+func (f *fixture) setSilence(isUnresponsive bool) {
 	for _, server := range f.servers {
-		server.silent = isSilent
+		server.silent = isUnresponsive
 	}
 }
 

@@ -56,7 +56,7 @@ func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round.measureRegion()
 	round.withholdCapacity()
 	round.planStandbyShares()
-	round.replaceSilentServers()
+	round.replaceUnresponsiveServers()
 	round.planImports()
 	p.activeMutex.Lock()
 	streams := p.activeStreams

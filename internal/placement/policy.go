@@ -26,7 +26,7 @@ type Policy interface {
 	SummarizeRegion(now time.Time, random *rand.Rand) RegionSummary
 	// ApplySummary records the summary of another region.
 	ApplySummary(now time.Time, summary RegionSummary)
-	// IsIsolated reports whether the region appears to be cut off: most of its replicas are stale,
+	// IsIsolated reports whether the region appears to be partitioned: most of its replicas are stale,
 	// and the summaries of all other regions have stopped.
 	IsIsolated(now time.Time) bool
 	// GetStandbyShares returns where the region's viewers should resume if it fails, or nil.
@@ -89,7 +89,7 @@ type RouteRequest struct {
 	// then never a directory node, so redirects between directory nodes cannot loop.
 	Forwarded bool
 	// IsLastAttempt is true if the viewer has no time for a target that may be down. An isolated
-	// node cannot tell whether it is cut off or the other regions have failed.
+	// node cannot tell whether it is partitioned or the other regions have failed.
 	IsLastAttempt bool
 	// IsRefused is true if ExcludedServer has no capacity for the viewer, and may not redirect
 	// it. The target is then ignored.

@@ -9,10 +9,10 @@ import (
 // replacementInterval limits the copies that a server with intermittent reports can cause.
 const replacementInterval = 10 * time.Second
 
-// replaceSilentServers starts the replicas that the viewers of a newly silent server will need.
+// replaceUnresponsiveServers starts the replicas that the viewers of a newly unresponsive server will need.
 // They time out 2 s after this node does, which covers slow start from another region.
 // journal/replica-sources.md has the measurements.
-func (r *planningRound) replaceSilentServers() {
+func (r *planningRound) replaceUnresponsiveServers() {
 	for _, server := range r.topology.servers {
 		wasAvailable := server.wasAvailable
 		server.wasAvailable = server.isUsable(r.now, r.areReportsLate)

@@ -123,7 +123,7 @@ func (l *lookup) chooseTarget() Decision {
 			return Decision{Target: target}
 		}
 	}
-	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && mayAskElsewhere && l.mayBeCutOff() {
+	if decision, _ = l.routeToNearestRegion(true); decision.Target == "" && mayAskElsewhere && l.mayBePartitioned() {
 		decision.Target = l.drawNode(l.listFallbackDirectories())
 	}
 	if decision.Target == "" && l.Kind == ViewerDisplaced {

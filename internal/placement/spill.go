@@ -223,7 +223,7 @@ func (l *lookup) hasUsableServer() bool {
 }
 
 // chooseOtherDirectory returns a directory node for the viewers of an isolated node, or "". It
-// prefers other regions, because this node cannot tell whether its whole region is cut off.
+// prefers other regions, because this node cannot tell whether its whole region is partitioned.
 func (l *lookup) chooseOtherDirectory() cluster.NodeID {
 	return cmp.Or(l.drawNode(l.listFallbackDirectories()), l.drawNode(l.appendRedirectDirectories(nil, l.policy.self.Region)))
 }

@@ -131,8 +131,8 @@ func (s MemberState) excludesGeneration(other MemberState) bool {
 	}
 	own, ownErr := store.DecodeValue[store.Fence]([]byte(store.GenerationKey), []byte(s.Generation.Value))
 	earlier, err := store.DecodeValue[store.Fence]([]byte(store.GenerationKey), []byte(other.Generation.Value))
-	// Only its merge or a restore follows a fence, and a restore raises the floor.
-	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.ID != own.ID && earlier.NumberFloor >= own.NumberFloor
+	// Only its merge or a restore follows a fence, and a restore raises the minimum number.
+	isFenceUnrestored := err == nil && ownErr == nil && earlier.Loss != "" && earlier.ID != own.ID && earlier.MinNumber >= own.MinNumber
 	return other.Revision >= s.Generation.ModRevision || isFenceUnrestored
 }
 

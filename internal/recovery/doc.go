@@ -16,7 +16,7 @@
 //     (formerservers.go). No timeout replaces a report, so an etcd in PhaseNormal is complete.
 //   - Every write-back and every write of a merge is conditional on the value of the generation key.
 //   - A backup is read only within PhaseNormal of one generation (backup.go).
-//   - The number floor of a generation is above every segment number and epoch of all earlier ones.
+//   - The minimum number of a generation is above every segment number and epoch of all earlier ones.
 //   - Members of etcd that have different histories take no restore (divergence.go).
 //
 // # Detection
@@ -47,10 +47,10 @@
 // # Cold starts
 //
 // An embedded member that starts with data and finds no running quorum cannot tell whether that data is an old copy.
-// Before it serves, it stores the time in microseconds as the cold-start floor. An epoch without a seal begins above
-// it: that of a new or retired stream, of restarted holders, or of a jump. Running pairs keep their numbers, and a new
+// Before it serves, it stores the time in microseconds as the cold-start minimum. An epoch without a seal begins above
+// it: that of a new or retired stream, of restarted holders, or of a forced failover. Running pairs keep their numbers, and a new
 // cluster starts at 1. The epoch and numbers of a takedown, and the order of a key, also continue above it, so they
-// outrank a lost history at a later restore. With an external etcd the nodes raise the floor, also after a mere
+// outrank a lost history at a later restore. With an external etcd the nodes raise the minimum number, also after a mere
 // election. At each new connection they read the expiry of a lease that nobody renews, which each new leader
 // postpones.
 package recovery

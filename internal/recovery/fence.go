@@ -19,8 +19,8 @@ import (
 // back. The node must discard its memory and start again.
 var ErrRestored = errors.New("etcd was restored")
 
-func newFence(numberFloor uint64, loss string) *store.Fence {
-	return &store.Fence{Generation: store.Generation{ID: rand.Text(), NumberFloor: numberFloor}, Loss: loss}
+func newFence(minNumber uint64, loss string) *store.Fence {
+	return &store.Fence{Generation: store.Generation{ID: rand.Text(), MinNumber: minNumber}, Loss: loss}
 }
 
 // buildFenceWrites returns the writes that accompany a new fence. The raids of an old etcd may have been
@@ -74,7 +74,7 @@ func (m *Participant) adoptGeneration(ctx context.Context) error {
 		}
 		return nil, nil
 	})
-	if err != nil || (own.ID != "" && current.NumberFloor <= own.NumberFloor) {
+	if err != nil || (own.ID != "" && current.MinNumber <= own.MinNumber) {
 		return err
 	}
 	if current.Loss != "" {
@@ -129,22 +129,22 @@ func (m *Participant) guardHistory(ctx context.Context) error {
 func (m *Participant) checkHistory(ctx context.Context) error {
 	_, loss := m.etcd.CommitAtPosition(ctx, store.ReadAccess)
 	if loss == nil {
-		_ = m.etcd.DetectColdStart(ctx) // A full etcd must not keep the node from joining. A swap that needs the floor repeats the call.
+		_ = m.etcd.DetectColdStart(ctx) // A full etcd must not keep the node from joining. A swap that needs the minimum number repeats the call.
 	}
 	if !errors.Is(loss, store.ErrHistoryLost) {
 		return loss
 	}
-	floor, loss := m.etcd.GetPosition().Generation.NumberFloor, cmp.Or(m.etcd.GetHistory().Loss, loss)
+	minNumber, loss := m.etcd.GetPosition().Generation.MinNumber, cmp.Or(m.etcd.GetHistory().Loss, loss)
 	current, err := m.updateGeneration(ctx, func(current store.Fence) (next *store.Fence, err error) {
-		if current.Loss == "" && current.NumberFloor <= floor {
-			next, err = newFence(floor, loss.Error()), m.confirmLoss(ctx, current)
+		if current.Loss == "" && current.MinNumber <= minNumber {
+			next, err = newFence(minNumber, loss.Error()), m.confirmLoss(ctx, current)
 		}
 		return next, err
 	})
 	switch {
 	case err != nil:
 		return err
-	case current.NumberFloor > floor:
+	case current.MinNumber > minNumber:
 		return ErrRestored
 	case current.ID != m.etcd.GetFenceID():
 		IsDisproved, err := m.isPositionDisproved(ctx, current)

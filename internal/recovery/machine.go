@@ -27,7 +27,7 @@ type Node interface {
 	WriteEndsBack(ctx context.Context, open store.Fence) error
 	// MergeContents combines etcd, the write-backs and backup. It may write while store.GenerationKey has mergingValue, may be
 	// repeated, and returns the remaining writes and RestoreResult.AmbiguousStreams.
-	MergeContents(ctx context.Context, backup json.RawMessage, numberFloor uint64, mergingValue string) ([]clientv3.Op, []string, error)
+	MergeContents(ctx context.Context, backup json.RawMessage, minNumber uint64, mergingValue string) ([]clientv3.Op, []string, error)
 }
 
 // Options configures a Participant or an Operator.

@@ -68,8 +68,8 @@ func (m *machine) mergeReports(ctx context.Context, current round, mergingValue 
 		return fmt.Errorf("read the stored backup: %w", err)
 	}
 	// Another volume may have assigned numbers between the request and the last cold start.
-	generation := store.Generation{ID: current.request.ID, NumberFloor: max(current.request.NumberFloor, current.coldStartFloor)}
-	writes, ambiguousStreams, err := m.node.MergeContents(ctx, backup, generation.NumberFloor, mergingValue)
+	generation := store.Generation{ID: current.request.ID, MinNumber: max(current.request.MinNumber, current.coldStartMinimum)}
+	writes, ambiguousStreams, err := m.node.MergeContents(ctx, backup, generation.MinNumber, mergingValue)
 	if err != nil {
 		return err
 	}

@@ -19,13 +19,13 @@ func (m *machine) fenceUnfinishedRestore(ctx context.Context) (store.Generation,
 	if err != nil {
 		return store.Generation{}, err
 	}
-	current, _ := store.DecodeRead[store.Fence](stored.Responses[0]) // An interrupted restore has left an invalid value, and no floor.
-	if current.NumberFloor == 0 {
+	current, _ := store.DecodeRead[store.Fence](stored.Responses[0]) // An interrupted restore has left an invalid value, and no minimum number.
+	if current.MinNumber == 0 {
 		return current.Generation, nil
 	}
 	var writes []clientv3.Op
 	for _, name := range []string{"awaited", "awaited-address"} { // Their keys end with ID and with ID/ADDRESS.
-		prefix := fmt.Sprintf("%s%s/%d/", store.KeyRoot, name, current.NumberFloor)
+		prefix := fmt.Sprintf("%s%s/%d/", store.KeyRoot, name, current.MinNumber)
 		entries, _, err := m.etcd.ListPrefix(ctx, prefix)
 		if err != nil || (name == "awaited" && len(entries) == 0) {
 			return current.Generation, err
@@ -40,7 +40,7 @@ func (m *machine) fenceUnfinishedRestore(ctx context.Context) (store.Generation,
 		return store.Generation{}, err
 	}
 	_, err = m.etcd.ReplaceGeneration(ctx, store.CompareSameGeneration(stored.Responses[0]),
-		store.EncodeValue(newFence(current.NumberFloor, "a restore of an earlier release was still awaiting servers")),
+		store.EncodeValue(newFence(current.MinNumber, "a restore of an earlier release was still awaiting servers")),
 		append(buildFenceWrites(), clientv3.OpDelete(store.KeyRoot+"awaited", clientv3.WithPrefix()))...)
 	if err != nil {
 		return store.Generation{}, err

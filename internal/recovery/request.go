@@ -38,17 +38,17 @@ func getBackupPrefix(restoreID string) string { return KeyPrefix + "backup/" + r
 // SubmitRequest fences etcd, stores backup and its servers in it, and starts PhaseCollecting. It replaces an earlier request. The restore
 // then finishes without the caller. Unless etcd is fenced or empty, it returns ErrMemberLive while a node holds its lease.
 //
-// The number floor is now in microseconds, and no stream uses a million numbers a second. So the floor is above every
+// The minimum number is now in microseconds, and no stream uses a million numbers a second. So the minimum number is above every
 // earlier number without knowledge of any: also for streams that backup lacks, and when one backup is restored twice.
 func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any, servers ServerAddresses) error {
-	request := restoreRequest{store.Generation{ID: rand.Text(), NumberFloor: uint64(now.UnixMicro())}}
+	request := restoreRequest{store.Generation{ID: rand.Text(), MinNumber: uint64(now.UnixMicro())}}
 	if err := m.checkMembersAgree(ctx); err != nil {
 		return err
 	}
 	if _, err := m.fenceUnfinishedRestore(ctx); err != nil {
 		return err
 	}
-	if err := m.ensureOpenFence(ctx, request.NumberFloor); err != nil {
+	if err := m.ensureOpenFence(ctx, request.MinNumber); err != nil {
 		return err
 	}
 	if err := m.storeRestoreRequest(ctx, request, backup, servers); err != nil {
@@ -58,7 +58,7 @@ func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any,
 }
 
 // ensureOpenFence leaves etcd in PhaseFenced or PhaseCollecting. It gives running nodes the store.DetectionTime to find a loss.
-func (m *Operator) ensureOpenFence(ctx context.Context, numberFloor uint64) error {
+func (m *Operator) ensureOpenFence(ctx context.Context, minNumber uint64) error {
 	for hasWaited := false; ; hasWaited = true {
 		stored, err := m.etcd.CommitUnverified(ctx, clientv3.OpGet(store.GenerationKey), clientv3.OpGet(store.LeasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
 		if err != nil {
@@ -68,8 +68,8 @@ func (m *Operator) ensureOpenFence(ctx context.Context, numberFloor uint64) erro
 		conditions, leases := store.CompareSameGeneration(stored.Responses[0]), stored.Responses[1].GetResponseRange()
 		isUnfenced := current.ID != "" && current.Loss == ""
 		switch {
-		case current.NumberFloor >= numberFloor:
-			return fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(current.NumberFloor)))
+		case current.MinNumber >= minNumber:
+			return fmt.Errorf("this host's clock is behind the previous restore at %v", time.UnixMicro(int64(current.MinNumber)))
 		case current.Loss != "" && current.MergeID == "":
 			return nil
 		case isUnfenced && leases.Count > 0 && hasWaited:
@@ -78,7 +78,7 @@ func (m *Operator) ensureOpenFence(ctx context.Context, numberFloor uint64) erro
 		case isUnfenced:
 			conditions = append(conditions, store.CompareRevision(store.LeasePrefix, 0).WithPrefix())
 		}
-		next := newFence(current.NumberFloor, "a restore has fenced etcd")
+		next := newFence(current.MinNumber, "a restore has fenced etcd")
 		if current.MergeID != "" {
 			next = &store.Fence{Generation: current.Generation, Loss: current.Loss}
 		}

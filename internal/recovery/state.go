@@ -45,8 +45,8 @@ type restoreRequest struct {
 type round struct {
 	fence   store.Fence
 	request restoreRequest // Zero in PhaseFenced.
-	// coldStartFloor is the value of store.ColdStartKey, or 0.
-	coldStartFloor uint64
+	// coldStartMinimum is the value of store.ColdStartKey, or 0.
+	coldStartMinimum uint64
 	// keys has the reads of store.GenerationKey, restoreRequestKey and store.ColdStartKey.
 	keys store.ReadSet
 }
@@ -59,7 +59,7 @@ func (m *machine) readRound(ctx context.Context) (current round, err error) {
 	var fenceErr, requestErr error
 	current.fence, fenceErr = store.DecodeRead[store.Fence](current.keys[store.GenerationKey])
 	current.request, requestErr = store.DecodeRead[restoreRequest](current.keys[restoreRequestKey])
-	current.coldStartFloor, err = store.DecodeRead[uint64](current.keys[store.ColdStartKey])
+	current.coldStartMinimum, err = store.DecodeRead[uint64](current.keys[store.ColdStartKey])
 	return current, errors.Join(fenceErr, requestErr, err)
 }
 
@@ -80,7 +80,7 @@ func (r round) GetRoundID() string {
 	if r.getPhase() == PhaseNormal {
 		return ""
 	}
-	return fmt.Sprintf("%s-%s-%d", r.fence.ID, r.request.ID, r.coldStartFloor)
+	return fmt.Sprintf("%s-%s-%d", r.fence.ID, r.request.ID, r.coldStartMinimum)
 }
 
 // getOpenFence returns the value of store.GenerationKey on which every write-back depends. PhaseMerging has another.

@@ -128,7 +128,7 @@
 //
 // Viewers wait for a starting replica, so it probes if its subscription has no answer after 50 ms plus 1.5 estimated
 // round trips, or 4.5 on a new connection. It moves 10 ms after the first reply, to a current replica if one has
-// answered, even a descendant of the silent source.
+// answered, even a descendant of the unresponsive source.
 //
 // Slowness must not add copies. Each consecutive silent or stalled timeout of a running replica extends the next by
 // 500 ms, up to 2 s more, so a replica whose sources are all slow settles on one. While a server or its source lacks

@@ -68,16 +68,16 @@ func (r *Replica) checkAlternatives(now time.Time) {
 	u := &r.upstream
 	probeAfter, replaceAfter := r.computeSilenceLimits()
 	probeAge := min(minProbeAge+time.Duration(max(len(u.ancestors)-1, 0))*probeAgePerHop+r.computeTimeoutExtension(), maxProbeAge)
-	isSilent := u.source != "" && now.Sub(u.heardAt) >= probeAfter
-	isOutdated := now.Sub(r.getNewestProofTime()) > probeAge && now.Sub(u.subscribedAt) >= probeInterval && !r.sharesShortage(now)
-	if !isSilent {
+	isUnresponsive := u.source != "" && now.Sub(u.heardAt) >= probeAfter
+	isOutdated := now.Sub(r.getNewestProofTime()) > probeAge && now.Sub(u.subscribedAt) >= probeInterval && !r.sharesSaturation(now)
+	if !isUnresponsive {
 		u.responsive, u.current = alternative{}, alternative{}
 	}
 	if !isOutdated {
 		u.fresher = alternative{}
 	}
 	switch {
-	case !isSilent && !isOutdated || !r.isInUse(now):
+	case !isUnresponsive && !isOutdated || !r.isInUse(now):
 	case now.Sub(u.heardAt) >= replaceAfter && u.responsive.isOlderThan(timeouts.ProbeReplyWindow, now):
 		r.replaceSource(cmp.Or(u.current.candidate, u.responsive.candidate), reasonSilent, now)
 	case u.fresher.isOlderThan(confirmationDelay, now):
@@ -142,7 +142,7 @@ func (r *Replica) handleProbeReply(from cluster.NodeID, received status, now tim
 	if probeAfter, _ := r.computeSilenceLimits(); u.probedAt.Sub(u.heardAt) < probeAfter {
 		return
 	}
-	// A descendant of the silent source can still supply a first segment, and replaces that source itself.
+	// A descendant of the unresponsive source can still supply a first segment, and replaces that source itself.
 	isCurrent := len(r.segments) == 0 && received.hasProof && now.Sub(provenAt) < outdatedProofAge
 	if isCurrent {
 		u.current.recordReply(from, candidates, now)

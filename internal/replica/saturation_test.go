@@ -42,12 +42,12 @@ func TestReplicaThatHearsNoServerKeepsItsSource(t *testing.T) {
 }
 
 func TestSharedShortageExcusesALateSourceButNotASilentOne(t *testing.T) {
-	for isSilent, expected := range map[bool]cluster.NodeID{false: "a", true: "d"} {
+	for isUnresponsive, expected := range map[bool]cluster.NodeID{false: "a", true: "d"} {
 		runClusterTest(t, func(t *testing.T, c *testCluster) {
 			c.areAllSaturated.Store(true)
 			c.startTree()
 			c.network.setBlockRule(func(from, _ cluster.NodeID, carriesSegments bool) bool {
-				return from == "a" && (isSilent || carriesSegments)
+				return from == "a" && (isUnresponsive || carriesSegments)
 			})
 			time.Sleep(8 * time.Second)
 			assertEqual(t, "source", c.getReport("b").Source, expected)

@@ -11,7 +11,7 @@ import (
 // ApplyTakedown removes the segments of stream up to lastNumber, and refuses them from then on, because
 // a source may not know of the takedown. A replica without a later segment has ended, unless its location
 // is unknown or after epoch: a server applies all earlier takedowns at its start. Each status passes the
-// takedown on, because a subscriber may be cut off from etcd. One that is not after the known one is ignored.
+// takedown on, because a subscriber may be partitioned from etcd. One that is not after the known one is ignored.
 func (h *Hub) ApplyTakedown(stream string, epoch, lastNumber uint64) {
 	for {
 		known := h.getTakedown(stream)

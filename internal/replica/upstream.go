@@ -210,9 +210,9 @@ func (r *Replica) computeTimeoutExtension() time.Duration {
 	return extension
 }
 
-// sharesShortage reports whether this server and its source, which still answers, both lack CPU time.
+// sharesSaturation reports whether this server and its source, which still answers, both lack CPU time.
 // That explains late proofs and segments, and the probes and lookups of all replicas would prolong it.
-func (r *Replica) sharesShortage(now time.Time) bool {
+func (r *Replica) sharesSaturation(now time.Time) bool {
 	return r.upstream.isSourceSaturated && now.Sub(r.upstream.heardAt) < timeouts.MaxProofAge && r.hub.options.IsSaturated()
 }
 
@@ -228,7 +228,7 @@ func (r *Replica) checkUpstream(now time.Time) {
 		r.fetchUnpublishedSegment(now)
 	case u.source == "":
 		r.selectSource(now)
-	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension() && !r.sharesShortage(now):
+	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension() && !r.sharesSaturation(now):
 		r.failSource(u.source, reasonStalled, now)
 	case now.Sub(u.heardAt) > failureRetention:
 		r.failSource(u.source, reasonSilent, now) // No candidate answers, and the source may have lost the subscription.

@@ -24,7 +24,7 @@ type PartInfo struct {
 // Part is a saved byte range of a segment. It is read-only and shared by all of its readers.
 //
 // A segment is open from its first part until it is closed, and only then saved as a whole. After a restart of both
-// holders or a jump, the open segment is abandoned: its parts stay valid, but it never becomes whole, and
+// holders or a forced failover, the open segment is abandoned: its parts stay valid, but it never becomes whole, and
 // no later segment has its number as PreviousNumber.
 type Part struct {
 	PartInfo

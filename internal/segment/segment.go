@@ -24,7 +24,7 @@ type Info struct {
 	// Number is assigned by the cluster. It starts at 1 and is never reused; 0 means none.
 	Number uint64
 	// PreviousNumber is the number of the preceding whole segment, or 0. It is below Number-1
-	// only after a jump above the reserved ceiling.
+	// only after a forced failover, which continues above the reserved limit.
 	PreviousNumber uint64
 	// Discontinuity is true if the content does not continue segment PreviousNumber: uploads
 	// were lost, or a new broadcast began.

@@ -21,8 +21,8 @@ func TestRetryRestoresTheLastSegmentWithoutItsHolders(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
-		formerOwner, formerBackup, server := c.stopHoldersUntilJump()
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
+		formerOwner, formerBackup, server := c.stopHoldersUntilForcedFailover()
 
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
 		server.expectSegment(t, 4)
@@ -32,9 +32,9 @@ func TestRetryRestoresTheLastSegmentWithoutItsHolders(t *testing.T) {
 		if _, proof := owner.origin.getState(); !proof.ValidAt.IsZero() {
 			t.Fatalf("proof = %+v, expected none while a later number may be saved", proof)
 		}
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
 		if newest, _ := owner.origin.getState(); newest.PreviousNumber != 5 || !newest.Discontinuity {
-			t.Fatalf("segment after the jump = %+v, expected a discontinuity after segment 5", newest)
+			t.Fatalf("segment after the forced failover = %+v, expected a discontinuity after segment 5", newest)
 		}
 
 		owner.stop()
@@ -47,11 +47,11 @@ func TestRetryRestoresTheLastSegmentWithoutItsHolders(t *testing.T) {
 	})
 }
 
-func TestOnlyTheAssignedUploadIsSavedAfterAJump(t *testing.T) {
+func TestOnlyTheAssignedUploadIsSavedAfterAForcedFailover(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 
 		server.expectInterruptedFor(t, time.Minute, 3, makeBody("a", 3))
 		server.expectInterruptedFor(t, time.Minute, 4, []byte("other"))
@@ -64,14 +64,14 @@ func TestSilentCompetitorDoesNotKeepAnInterruptedPublisherOffline(t *testing.T) 
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
-		_, _, server := c.stopHoldersUntilJump()
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
+		_, _, server := c.stopHoldersUntilForcedFailover()
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
 
 		time.Sleep(4 * time.Second) // Twice the segment duration.
 		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
-		server.expectSaved(t, "c", 0, http.StatusCreated, ceiling+2)
+		server.expectSaved(t, "c", 0, http.StatusCreated, reservedLimit+2)
 	})
 }
 
@@ -80,7 +80,7 @@ func TestRetryOfAnEndedBroadcastNeverGets409WhileItsHoldersAreAway(t *testing.T)
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		c.servers[0].endBroadcast(t, "a")
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		server.expectInterruptedFor(t, time.Minute, 1, makeBody("a", 1))
 	})
 }
@@ -89,7 +89,7 @@ func TestRestoredSegmentHasAWholeWindow(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		time.Sleep(4 * time.Minute)
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
 		time.Sleep(segment.WindowDuration)
@@ -97,14 +97,14 @@ func TestRestoredSegmentHasAWholeWindow(t *testing.T) {
 	})
 }
 
-func TestTailThatAWitnessRestoresHasAWholeWindowFromItsFirstProof(t *testing.T) {
+func TestTailThatAFormerHolderRestoresHasAWholeWindowFromItsFirstProof(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		formerOwner, formerBackup, server := c.stopHoldersUntilJump()
-		for _, witness := range []*testServer{formerOwner, formerBackup} {
+		formerOwner, formerBackup, server := c.stopHoldersUntilForcedFailover()
+		for _, formerHolder := range []*testServer{formerOwner, formerBackup} {
 			time.Sleep(time.Minute)
-			c.startServer(witness.index, witness.disk.SimulateRestart())
+			c.startServer(formerHolder.index, formerHolder.disk.SimulateRestart())
 		}
 		time.Sleep(segment.WindowDuration + 5*time.Second)
 		server.expectSegment(t, 4)

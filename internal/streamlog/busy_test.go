@@ -29,7 +29,7 @@ func restartHolders(t *testing.T) (server *testServer, nextNumber uint64) {
 	c := startCluster(t, 1, 2)
 	c.servers[0].publishSegments(t, 0, 1)
 	time.Sleep(2 * time.Second)
-	nextNumber = c.metadata.getRecord(testStream).Ceiling + 1
+	nextNumber = c.metadata.getRecord(testStream).ReservedLimit + 1
 	for _, stopped := range c.servers {
 		stopped.stop()
 	}

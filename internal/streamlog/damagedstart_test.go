@@ -69,7 +69,7 @@ func TestBroadcastOutlastsATornWriteOnBothHolders(t *testing.T) {
 	})
 }
 
-// The owner's receipt follows its wrong bytes, so they are no torn write.
+// The owner's commit marker follows its wrong bytes, so they are no torn write.
 func TestWrongBytesInTheNewestSegmentOfBothHoldersShowNoNumberToBeUnused(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)

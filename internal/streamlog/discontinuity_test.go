@@ -18,17 +18,17 @@ func (s *testServer) readInfo(t *testing.T, number uint64) segment.Info {
 	return saved.Info
 }
 
-func TestDiscontinuityCountRisesAcrossAJump(t *testing.T) {
+func TestDiscontinuityCountRisesAcrossAForcedFailover(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		for position, index := range []int{0, 2, 4} {
 			c.servers[0].expectSaved(t, "a", index, http.StatusCreated, uint64(position+1))
 			time.Sleep(time.Second)
 		}
-		before, ceiling := c.servers[0].readInfo(t, 3), c.metadata.getRecord(testStream).Ceiling
-		_, _, server := c.stopHoldersUntilJump()
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
-		if after := server.readInfo(t, ceiling+1); !after.Discontinuity || after.DiscontinuityCount <= before.DiscontinuityCount {
+		before, reservedLimit := c.servers[0].readInfo(t, 3), c.metadata.getRecord(testStream).ReservedLimit
+		_, _, server := c.stopHoldersUntilForcedFailover()
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
+		if after := server.readInfo(t, reservedLimit+1); !after.Discontinuity || after.DiscontinuityCount <= before.DiscontinuityCount {
 			t.Errorf("segment %+v follows the count %d, expected a discontinuity with a higher count", after, before.DiscontinuityCount)
 		}
 	})

@@ -27,17 +27,17 @@ func (s *testServer) drainWithin(t *testing.T, timeout time.Duration) error {
 	return s.DrainStreams(ctx)
 }
 
-func TestDrainOfAWitnessCopiesItsUnresolvedRange(t *testing.T) {
+func TestDrainOfAFormerHolderCopiesItsUnresolvedRange(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, backup, server := c.stopHoldersUntilJump()
-		// The holders have no connection to the witness yet, so the drain precedes its report.
-		witness := c.startServer(backup.index, backup.disk.SimulateRestart())
-		if err := witness.drainWithin(t, 30*time.Second); err != nil {
+		_, backup, server := c.stopHoldersUntilForcedFailover()
+		// The holders have no connection to the unreported holder yet, so the drain precedes its report.
+		formerHolder := c.startServer(backup.index, backup.disk.SimulateRestart())
+		if err := formerHolder.drainWithin(t, 30*time.Second); err != nil {
 			t.Fatal(err)
 		}
-		witness.stop()
+		formerHolder.stop()
 		server.expectWindow(t, 4)
 	})
 }
@@ -49,18 +49,18 @@ func (s *testServer) storesFirstSegment() bool {
 // restoreWithoutRecord lets a stream continue after a restore without its holders, and returns the former
 // owner, which has come back with the only copy of segment 1.
 func (c *testCluster) restoreWithoutRecord(t *testing.T) *testServer {
-	const numberFloor = 1 << 20
+	const minNumber = 1 << 20
 	c.servers[0].publishSegments(t, 0, 4)
 	owner, _, server := c.stopHoldersAtOnce()
 	restored := metadata.StreamRecord{
 		Stream: testStream, Revision: c.metadata.getRecord(testStream).Revision, Retired: true,
-		Epoch: numberFloor, Ceiling: numberFloor, ExpiredThrough: numberFloor, FirstNumber: numberFloor + 1,
+		Epoch: minNumber, ReservedLimit: minNumber, ExpiredThrough: minNumber, FirstNumber: minNumber + 1,
 	}
 	if _, swapped, err := c.metadata.SwapStream(t.Context(), restored); !swapped {
 		t.Fatalf("the restored record was not stored: %v", err)
 	}
-	server.expectSaved(t, "b", 0, http.StatusCreated, numberFloor+1)
-	c.metadata.numberFloor.Store(numberFloor)
+	server.expectSaved(t, "b", 0, http.StatusCreated, minNumber+1)
+	c.metadata.minNumber.Store(minNumber)
 	returned := c.startServer(owner.index, owner.disk.SimulateRestart())
 	time.Sleep(5 * time.Second)
 	if !returned.storesFirstSegment() {

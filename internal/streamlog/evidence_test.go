@@ -47,7 +47,7 @@ func TestRetryOfAnEndedBroadcastGetsNo409AfterTheNextHasSaved(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		c.servers[0].endBroadcast(t, "a")
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		server.expectSaved(t, "b", 0, http.StatusCreated, 6)
 		server.expectInterruptedFor(t, time.Minute, 2, makeBody("a", 2))
 	})

@@ -165,7 +165,7 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
 		disks := []*memfs.FS{c.servers[0].disk.SimulatePowerLoss(nil), c.servers[1].disk.SimulatePowerLoss(nil)}
 		c.servers[0].stop()
 		c.servers[1].stop()
@@ -173,10 +173,10 @@ func TestPowerLossOfBothHoldersKeepsTheBroadcast(t *testing.T) {
 		server := c.startServer(1, disks[1])
 		server.expectWindow(t, 4)
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
-		server.expectSaved(t, "a", 5, http.StatusCreated, ceiling+1)
+		server.expectSaved(t, "a", 5, http.StatusCreated, reservedLimit+1)
 		expectProblem(t, server.fetchSegment(6), http.StatusGone, api.ProblemSegmentExpired)
 		if newest, _ := server.origin.getState(); newest.PreviousNumber != 5 || !newest.Discontinuity {
-			t.Fatalf("segment after the jump = %+v, expected a discontinuity after segment 5", newest)
+			t.Fatalf("segment after the forced failover = %+v, expected a discontinuity after segment 5", newest)
 		}
 	})
 }
@@ -192,9 +192,9 @@ func (c *testCluster) stopHoldersAtOnce() (owner, backup, bystander *testServer)
 	return owner, backup, bystander
 }
 
-// stopHoldersUntilJump returns once another server has closed the epoch, although no client has
+// stopHoldersUntilForcedFailover returns once another server has closed the epoch, although no client has
 // asked for the stream.
-func (c *testCluster) stopHoldersUntilJump() (owner, backup, bystander *testServer) {
+func (c *testCluster) stopHoldersUntilForcedFailover() (owner, backup, bystander *testServer) {
 	defer time.Sleep(abandonedScanInterval + 12*time.Second)
 	return c.stopHoldersAtOnce()
 }
@@ -204,15 +204,15 @@ func (s *testServer) expectRejected(t *testing.T, index, expectedStatus int, exp
 	expectProblem(t, s.serveRequest(newUpload("a", index, makeBody("a", index))), expectedStatus, expectedType)
 }
 
-func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
+func TestLossOfBothHoldersContinuesAboveTheReservedLimit(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
-		owner, backup, server := c.stopHoldersUntilJump()
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
+		owner, backup, server := c.stopHoldersUntilForcedFailover()
 
 		server.expectRejected(t, 3, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
 		expectProblem(t, server.fetchSegment(5), http.StatusServiceUnavailable, api.ProblemUnavailable)
 		returned := c.startServer(backup.index, backup.disk.SimulateRestart())
 		server.expectWindow(t, 4)
@@ -230,11 +230,11 @@ func TestLossOfBothHoldersJumpsAboveTheCeiling(t *testing.T) {
 	})
 }
 
-func TestOwnerAloneRestoresItsLastSegmentAfterAJump(t *testing.T) {
+func TestOwnerAloneRestoresItsLastSegmentAfterAForcedFailover(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		owner, _, server := c.stopHoldersUntilJump()
+		owner, _, server := c.stopHoldersUntilForcedFailover()
 		c.startServer(owner.index, owner.disk.SimulateRestart())
 		time.Sleep(5 * time.Second)
 		server.expectWindow(t, 4)
@@ -246,7 +246,7 @@ func TestPublisherThatLeavesAnInterruptedBroadcastIsLiveAgainWithin30Seconds(t *
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling, lostAt := c.metadata.getRecord(testStream).Ceiling, time.Now()
+		reservedLimit, lostAt := c.metadata.getRecord(testStream).ReservedLimit, time.Now()
 		_, _, server := c.stopHoldersAtOnce()
 		for time.Since(lostAt) < time.Minute {
 			if response := server.serveRequest(newUpload("a", 5, makeBody("a", 5))); strings.Contains(response.Body.String(), string(api.ProblemBroadcastInterrupted)) {
@@ -254,7 +254,7 @@ func TestPublisherThatLeavesAnInterruptedBroadcastIsLiveAgainWithin30Seconds(t *
 			}
 			time.Sleep(time.Second)
 		}
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
 		if elapsed := time.Since(lostAt); elapsed > 24*time.Second {
 			t.Fatalf("the new broadcast began %v after the first failed upload, expected at most 30 s less one segment of 6 s", elapsed)
 		}
@@ -266,18 +266,18 @@ func TestPublisherThatRepeatsEvery503Gets409OnceTheWindowHasExpired(t *testing.T
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		server.expectInterruptedFor(t, segment.WindowDuration, 5, makeBody("a", 5))
 		time.Sleep(17 * time.Second)
 		server.expectRejected(t, 5, http.StatusConflict, api.ProblemBroadcastEnded)
 	})
 }
 
-func TestEndAfterAJumpIsProvedOnlyOnceTheLastNumberIsKnown(t *testing.T) {
+func TestEndAfterAForcedFailoverIsProvedOnlyOnceTheLastNumberIsKnown(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		formerOwner, formerBackup, _ := c.stopHoldersUntilJump()
+		formerOwner, formerBackup, _ := c.stopHoldersUntilForcedFailover()
 		time.Sleep(2 * time.Minute)
 		owner, _ := c.getHolders()
 		if _, proof := owner.origin.getState(); proof.Ended || c.metadata.getRecord(testStream).Live {
@@ -296,7 +296,7 @@ func TestRetriedUploadIsRepairedFirst(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 140)
-		_, backup, server := c.stopHoldersUntilJump()
+		_, backup, server := c.stopHoldersUntilForcedFailover()
 		c.wrapEgress = func(inner Egress) Egress { return slowEgress{inner, make(chan struct{}, 1)} }
 		c.startServer(backup.index, backup.disk.SimulateRestart())
 		for startedAt := time.Now(); server.serveRequest(newUpload("a", 20, makeBody("a", 20))).Code != http.StatusOK; time.Sleep(time.Second) {
@@ -324,7 +324,7 @@ func TestRetryIsUnknownUntilExpiryAfterTheLossOfBothDisks(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		owner, backup, server := c.stopHoldersUntilJump()
+		owner, backup, server := c.stopHoldersUntilForcedFailover()
 		c.startServer(owner.index, memfs.New())
 		c.startServer(backup.index, memfs.New())
 		time.Sleep(4 * time.Minute)
@@ -339,7 +339,7 @@ func TestRetryOfAnEndedBroadcastWaitsForRepair(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
 		c.servers[0].endBroadcast(t, "a")
-		_, backup, server := c.stopHoldersUntilJump()
+		_, backup, server := c.stopHoldersUntilForcedFailover()
 		time.Sleep(time.Minute)
 
 		server.expectRejected(t, 1, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)

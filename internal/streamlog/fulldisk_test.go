@@ -46,7 +46,7 @@ func TestFullBackupExpiresItsWindowWithoutANewEpoch(t *testing.T) {
 // countSegments returns the number of segments in the log.
 func (s *testServer) countSegments() (segmentCount int) {
 	for _, entry := range s.options.Log.ListEntries() {
-		if entry.Epoch != 0 { // Epoch 0 has the receipts.
+		if entry.Epoch != 0 { // Epoch 0 has the commit markers.
 			segmentCount++
 		}
 	}

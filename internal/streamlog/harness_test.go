@@ -57,8 +57,8 @@ func runInBubble(t *testing.T, test func(*testing.T)) {
 
 // fakeMetadata is the metadata store and the directory of all servers of a test.
 type fakeMetadata struct {
-	isIsolated  atomic.Bool
-	numberFloor atomic.Uint64
+	isIsolated atomic.Bool
+	minNumber  atomic.Uint64
 	// loadedKeyRevision is the revision at the latest LoadKey of any server.
 	loadedKeyRevision atomic.Int64
 
@@ -141,7 +141,7 @@ func (m *fakeMetadata) VerifyKey(_ context.Context, _, key string) error {
 // The fake loses no history.
 
 func (m *fakeMetadata) GetPosition() metadata.Position {
-	return metadata.Position{Generation: metadata.Generation{NumberFloor: m.numberFloor.Load()}}
+	return metadata.Position{Generation: metadata.Generation{MinNumber: m.minNumber.Load()}}
 }
 
 func (*fakeMetadata) RequireCheckpoint(metadata.Checkpoint) {}

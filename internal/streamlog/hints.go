@@ -61,7 +61,7 @@ func (s *Service) publishHints(ctx context.Context) {
 // mayBeRetained reports whether number is from before a restore and may still be in the window.
 // Every server starts after the restore.
 func (s *Service) mayBeRetained(number uint64) bool {
-	return number > 0 && number <= s.options.Metadata.GetPosition().Generation.NumberFloor && time.Since(s.startedAt) <= ownership.Retention
+	return number > 0 && number <= s.options.Metadata.GetPosition().Generation.MinNumber && time.Since(s.startedAt) <= ownership.Retention
 }
 
 // readByHints asks all servers that have published a window of the stream, and returns the first

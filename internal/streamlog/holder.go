@@ -121,14 +121,14 @@ func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outc
 	if !outcome.Record.Renditions.IsSelected(upload.Rendition, 0) {
 		return
 	}
-	saved := metadata.SegmentRecord{BroadcastID: upload.BroadcastID, Index: upload.Index}
+	saved := metadata.EntryHeader{BroadcastID: upload.BroadcastID, Index: upload.Index}
 	if upload.Run.Name != 0 {
 		saved.BroadcastID = outcome.Record.Run.BroadcastID
 	}
 	saved.Info = segment.Info{Number: outcome.Number, Size: len(upload.Body), Duration: upload.Duration}
-	// A restore may have lost the record of a broadcast that continues at its floor.
-	floor := s.options.Metadata.GetPosition().Generation.NumberFloor
-	if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (floor == 0 || saved.Number != floor+1) {
+	// A restore may have lost the record of a broadcast that continues at its minimum number.
+	minNumber := s.options.Metadata.GetPosition().Generation.MinNumber
+	if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (minNumber == 0 || saved.Number != minNumber+1) {
 		s.options.Uploads.RecordBroadcastStart(upload.Stream, saved)
 	}
 	s.options.Uploads.RecordSave(upload.Stream, saved, outcome.Record.Tail, upload.UnusedIndexCount)

@@ -38,20 +38,20 @@ func decodeListing(response *logpb.DescribeResponse) segment.Listing {
 
 // ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery
 // of a stream whose holders do not answer.
-func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error) {
+func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.EntryHeader, error) {
 	return s.ListRenditionUploads(ctx, stream, "")
 }
 
 // ListRenditionUploads is ListUploads in the rendition that selector resolves to. It includes the gaps.
-func (s *Service) ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.SegmentRecord, error) {
+func (s *Service) ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error) {
 	inspection := time.AfterFunc(ownerCheckDelay, func() { s.inspectStream(stream) })
 	defer inspection.Stop()
 	response, err := s.listSegments(ctx, stream, selector)
-	records := make([]metadata.SegmentRecord, len(response.GetSegments()))
+	headers := make([]metadata.EntryHeader, len(response.GetSegments()))
 	for index, described := range response.GetSegments() {
-		records[index] = logpb.DecodeSegment(described)
+		headers[index] = logpb.DecodeSegment(described)
 	}
-	return records, err
+	return headers, err
 }
 
 func (s *Service) listSegments(ctx context.Context, stream, selector string) (*logpb.DescribeResponse, error) {

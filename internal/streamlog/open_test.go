@@ -29,11 +29,11 @@ func (s *testServer) openPublisher(t *testing.T, key string) (*client.Publisher,
 	return publisher, publisher.OpenBroadcast(t.Context())
 }
 
-// connectedEncoder is an opened broadcast that sends heartbeats until isSilent is set.
+// connectedEncoder is an opened broadcast that sends heartbeats until isUnresponsive is set.
 type connectedEncoder struct {
 	*client.Publisher
-	isSilent     atomic.Bool
-	heartbeatErr chan error
+	isUnresponsive atomic.Bool
+	heartbeatErr   chan error
 }
 
 func (s *testServer) connectEncoder(t *testing.T) *connectedEncoder {
@@ -44,7 +44,7 @@ func (s *testServer) connectEncoder(t *testing.T) *connectedEncoder {
 	}
 	encoder := &connectedEncoder{Publisher: publisher, heartbeatErr: make(chan error, 1)}
 	go func() {
-		encoder.heartbeatErr <- publisher.SendHeartbeats(t.Context(), func() bool { return !encoder.isSilent.Load() })
+		encoder.heartbeatErr <- publisher.SendHeartbeats(t.Context(), func() bool { return !encoder.isUnresponsive.Load() })
 	}()
 	return encoder
 }
@@ -89,19 +89,19 @@ func TestOpenReplacesOnlyASilentBroadcast(t *testing.T) {
 			expectProblemType(t, err, api.ProblemStreamBusy)
 			first.expectPublished(t, 100, 0, number+1)
 		}
-		first.isSilent.Store(true)
-		silentSince := time.Now()
+		first.isUnresponsive.Store(true)
+		unresponsiveSince := time.Now()
 		second := c.getBystander().connectEncoder(t)
-		if elapsed := time.Since(silentSince); elapsed > 3*time.Second {
+		if elapsed := time.Since(unresponsiveSince); elapsed > 3*time.Second {
 			t.Errorf("the reconnection took %v, expected at most 3 s", elapsed)
 		}
 		second.expectPublished(t, 100, 0, 3)
 
-		second.isSilent.Store(true)
+		second.isUnresponsive.Store(true)
 		time.Sleep(2 * api.HeartbeatTimeout)
 		_, err := first.PublishSegment(t.Context(), client.Segment{Body: []byte("late")})
 		expectProblemType(t, err, api.ProblemBroadcastReplaced)
-		first.isSilent.Store(false)
+		first.isUnresponsive.Store(false)
 		expectProblemType(t, <-first.heartbeatErr, api.ProblemBroadcastReplaced)
 		second.expectPublished(t, 100, 0, 4)
 	})
@@ -130,7 +130,7 @@ func TestOpenedBroadcastContinuesAfterItsTimeout(t *testing.T) {
 		c := startCluster(t, 1, 2)
 		encoder := c.servers[0].connectEncoder(t)
 		encoder.expectPublished(t, 100, 0, 1)
-		encoder.isSilent.Store(true)
+		encoder.isUnresponsive.Store(true)
 		time.Sleep(100 * time.Second)
 		encoder.expectPublished(t, 100, 0, 2)
 		if record := c.metadata.getRecord(testStream); !record.HasHeartbeats || len(record.EndedBroadcasts) != 1 {
@@ -220,7 +220,7 @@ func TestReconnectionDuringAFailoverIsAcceptedSoonAfterTheTakeover(t *testing.T)
 		c := startCluster(t, 1, 3)
 		first := c.servers[0].connectEncoder(t)
 		first.expectPublished(t, 100, 0, 1)
-		first.isSilent.Store(true)
+		first.isUnresponsive.Store(true)
 		bystander := c.getBystander()
 		owner, _ := c.getHolders()
 		formerOwner := c.metadata.getRecord(testStream).Owner.ID

@@ -239,7 +239,7 @@ func TestRestartOfBothHoldersAbandonsTheOpenSegment(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startOpenSegment(t)
 		owner, backup := c.getHolders()
-		firstNumber := c.metadata.getRecord(testStream).Ceiling + 1
+		firstNumber := c.metadata.getRecord(testStream).ReservedLimit + 1
 		owner.stop()
 		backup.stop()
 		for _, holder := range []*testServer{owner, backup} {
@@ -285,13 +285,13 @@ func TestSegmentExpiresWithItsLastPart(t *testing.T) {
 func TestPartsReserveADayOfPositions(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startOpenSegment(t)
-		if ceiling := c.metadata.getRecord(testStream).Ceiling; ceiling > 101_000 {
-			t.Errorf("ceiling = %d at the start, expected at most 101,000", ceiling)
+		if reservedLimit := c.metadata.getRecord(testStream).ReservedLimit; reservedLimit > 101_000 {
+			t.Errorf("reserved limit = %d at the start, expected at most 101,000", reservedLimit)
 		}
 		time.Sleep(10 * time.Second)
 		c.servers[0].expectPartSaved(t, newPartUpload(1, 3, api.HeaderLastPart), http.StatusCreated, 2)
 		time.Sleep(time.Second)
-		if actual := time.Duration(c.metadata.getRecord(testStream).Ceiling) * testPartDuration; actual < 48*time.Hour {
+		if actual := time.Duration(c.metadata.getRecord(testStream).ReservedLimit) * testPartDuration; actual < 48*time.Hour {
 			t.Errorf("the reserved positions last %v, expected 48h, which are renewed after 24h", actual)
 		}
 	})

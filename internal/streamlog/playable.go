@@ -9,7 +9,7 @@ import (
 )
 
 // ListPlayableWindow is ListRenditionWindow for a viewer. It brings a lease, and omits what this server knows as taken down.
-// The listing is also incomplete while the holders from before a jump may return with segments.
+// The listing is also incomplete while the holders from before a forced failover may return with segments.
 func (s *Service) ListPlayableWindow(ctx context.Context, stream, selector string) (segment.Listing, error) {
 	response, err := s.listSegments(ctx, stream, selector)
 	if err != nil {
@@ -18,7 +18,7 @@ func (s *Service) ListPlayableWindow(ctx context.Context, stream, selector strin
 	s.requestLease(ctx, stream)
 	listing := decodeListing(response)
 	listing.IsComplete = listing.IsComplete && !response.HasUnresolvedRange
-	for index := 1; index < len(listing.Segments); index++ { // The first segment after a jump was saved without knowledge of its predecessor.
+	for index := 1; index < len(listing.Segments); index++ { // The first segment after a forced failover was saved without knowledge of its predecessor.
 		listing.Segments[index].PreviousNumber = max(listing.Segments[index].PreviousNumber, listing.Segments[index-1].Number)
 	}
 	listing.Segments = slices.DeleteFunc(listing.Segments, func(info segment.Info) bool { return s.isTakenDown(stream, info.Number) })

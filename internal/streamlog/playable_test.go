@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-func TestPlayableWindowIsIncompleteUntilTheHoldersFromBeforeAJumpReturn(t *testing.T) {
+func TestPlayableWindowIsIncompleteUntilTheHoldersFromBeforeAForcedFailoverReturn(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
-		owner, backup, server := c.stopHoldersUntilJump()
-		server.expectSaved(t, "b", 0, http.StatusCreated, ceiling+1)
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
+		owner, backup, server := c.stopHoldersUntilForcedFailover()
+		server.expectSaved(t, "b", 0, http.StatusCreated, reservedLimit+1)
 		if listing, err := server.ListPlayableWindow(t.Context(), testStream, ""); err != nil || listing.IsComplete {
 			t.Errorf("listing without both holders = %+v, %v; expected an incomplete one", listing, err)
 		}
@@ -26,18 +26,18 @@ func TestPlayableWindowIsIncompleteUntilTheHoldersFromBeforeAJumpReturn(t *testi
 	})
 }
 
-func TestPlayableWindowIsCompleteOnceTheSegmentsFromBeforeAJumpHaveExpired(t *testing.T) {
+func TestPlayableWindowIsCompleteOnceTheSegmentsFromBeforeAForcedFailoverHaveExpired(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		ceiling := c.metadata.getRecord(testStream).Ceiling
-		_, _, server := c.stopHoldersUntilJump()
+		reservedLimit := c.metadata.getRecord(testStream).ReservedLimit
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		for index := range 11 {
-			server.expectSaved(t, "b", index, http.StatusCreated, ceiling+1+uint64(index))
+			server.expectSaved(t, "b", index, http.StatusCreated, reservedLimit+1+uint64(index))
 			time.Sleep(30 * time.Second)
 		}
 		if listing, err := server.ListPlayableWindow(t.Context(), testStream, ""); err != nil || !listing.IsComplete {
-			t.Errorf("listing 330 s after the jump = %+v, %v; expected a complete one", listing, err)
+			t.Errorf("listing 330 s after the forced failover = %+v, %v; expected a complete one", listing, err)
 		}
 	})
 }

@@ -127,10 +127,10 @@ func TestTargetDurationOutlastsTheLossOfItsSegmentWithBothHolders(t *testing.T) 
 		c.servers[0].publishSegments(t, 0, 1)
 		long := c.servers[0].saveWithDuration(t, "a", 2, 9*time.Second)
 		time.Sleep(time.Second)
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		next := server.saveWithDuration(t, "b", 0, 2*time.Second)
 		if peaks := next.DurationPeaks; peaks.GetTargetDuration(long.Number) != 9*time.Second || peaks.GetTargetDuration(next.Number) != 2*time.Second {
-			t.Errorf("DurationPeaks = %v, expected 9 s before the jump and 2 s after it", peaks)
+			t.Errorf("DurationPeaks = %v, expected 9 s before the forced failover and 2 s after it", peaks)
 		}
 	})
 }

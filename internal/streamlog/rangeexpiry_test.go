@@ -13,7 +13,7 @@ func TestRetryOfASavedUploadDoesNotProlongTheUnresolvedRangeAboveIt(t *testing.T
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, _, server := c.stopHoldersUntilJump()
+		_, _, server := c.stopHoldersUntilForcedFailover()
 		time.Sleep(segment.WindowDuration)
 		server.expectSaved(t, "a", 4, http.StatusOK, 5)
 		server.expectRejected(t, 5, http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted)

@@ -222,7 +222,7 @@ func (s *Service) listReadSources(route *logpb.Route) []string {
 	if getDistance(route.Backup) < getDistance(route.Owner) {
 		slices.Reverse(holders)
 	}
-	var stopped []string // Each silent server costs readHedgeDelay.
+	var stopped []string // Each unresponsive server costs readHedgeDelay.
 	for _, id := range route.FormerHolders {
 		if member, _ := roster.GetMember(cluster.NodeID(id)); member.Live {
 			holders = append(holders, id)

@@ -71,10 +71,10 @@ func TestReadErrorOfBothHoldersLosesNothing(t *testing.T) {
 	})
 }
 
-// findBitOfNewestBody returns an index for owner.disk.FlipBit. A receipt follows each of the owner's segmentCount segments.
+// findBitOfNewestBody returns an index for owner.disk.FlipBit. A commit marker follows each of the owner's segmentCount segments.
 func findBitOfNewestBody(owner, backup *testServer, segmentCount int64) int64 {
-	receiptBytes := (owner.disk.GetUsedBytes() - backup.disk.GetUsedBytes()) / segmentCount
-	return (owner.disk.GetUsedBytes()-receiptBytes)*8 - 100
+	commitMarkerBytes := (owner.disk.GetUsedBytes() - backup.disk.GetUsedBytes()) / segmentCount
+	return (owner.disk.GetUsedBytes()-commitMarkerBytes)*8 - 100
 }
 
 func TestTransientChecksumMismatchOfTheOnlyCopyLosesNothing(t *testing.T) {

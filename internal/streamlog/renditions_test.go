@@ -202,7 +202,7 @@ func TestRestartOfBothHoldersAbandonsThePendingNumbers(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startUnevenRenditions(t)
 		owner, backup := c.getHolders()
-		firstNumber := c.metadata.getRecord(testStream).Ceiling + 1
+		firstNumber := c.metadata.getRecord(testStream).ReservedLimit + 1
 		owner.stop()
 		backup.stop()
 		for _, holder := range []*testServer{owner, backup} {

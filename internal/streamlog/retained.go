@@ -27,17 +27,17 @@ const (
 // repairUnrecorded keeps the segments that a restored record lacks on two servers, until they expire.
 func (s *Service) repairUnrecorded(ctx context.Context) {
 	for time.Since(s.startedAt) <= ownership.Retention && timing.SleepFor(ctx, retainCheckInterval) {
-		var unrecorded map[string][]metadata.SegmentRecord
+		var unrecorded map[string][]metadata.EntryHeader
 		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { unrecorded = node.ListUnrecorded(s.isTakenDown) })
 		var checks, copies errgroup.Group
 		checks.SetLimit(maxRetainCalls)
 		copies.SetLimit(maxRetainCalls)
-		for stream, records := range unrecorded {
+		for stream, headers := range unrecorded {
 			checks.Go(func() error {
 				for id, numbers := range s.findRetainers(ctx, stream) {
-					for _, record := range records {
-						if id != string(s.options.Self.ID) && !slices.Contains(numbers, record.GetPosition()) {
-							copies.Go(func() error { return s.copySegment(ctx, id, stream, record) })
+					for _, header := range headers {
+						if id != string(s.options.Self.ID) && !slices.Contains(numbers, header.GetPosition()) {
+							copies.Go(func() error { return s.copySegment(ctx, id, stream, header) })
 						}
 					}
 				}
@@ -77,17 +77,17 @@ func (s *Service) isRetainedElsewhere(ctx context.Context, handover ownership.Ha
 	return completeCount == 2
 }
 
-func (s *Service) copySegment(ctx context.Context, id, stream string, record metadata.SegmentRecord) error {
+func (s *Service) copySegment(ctx context.Context, id, stream string, header metadata.EntryHeader) error {
 	ctx, cancel := context.WithTimeout(ctx, retainTimeout)
 	defer cancel()
-	if err := s.options.Egress.AcquireGrant(ctx, egress.ClassRepair, record.GetBodySize(), time.Now().Add(repairGrantTimeout)); err != nil {
+	if err := s.options.Egress.AcquireGrant(ctx, egress.ClassRepair, header.GetBodySize(), time.Now().Add(repairGrantTimeout)); err != nil {
 		return err
 	}
-	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: stream, Epoch: record.Epoch, Number: record.GetPosition()})
+	body, isReadable := s.readBody(ctx, segmentlog.Key{Stream: stream, Epoch: header.Epoch, Number: header.GetPosition()})
 	if !isReadable {
 		return nil
 	}
 	s.metrics.repairBytes.Add(float64(len(body)))
-	_, err := callHolder(ctx, s.holders, id, holder.RetainSegment, &logpb.RetainRequest{Stream: stream, Segment: logpb.EncodeSegment(record), Body: body})
+	_, err := callHolder(ctx, s.holders, id, holder.RetainSegment, &logpb.RetainRequest{Stream: stream, Segment: logpb.EncodeSegment(header), Body: body})
 	return err
 }

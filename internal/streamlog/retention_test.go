@@ -30,11 +30,11 @@ func TestRetryAfterARestartGetsAFullWindow(t *testing.T) {
 	}
 }
 
-func TestRetryAfterAJumpGetsAFullWindow(t *testing.T) {
+func TestRetryAfterAForcedFailoverGetsAFullWindow(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 2)
 		c.servers[0].publishSegments(t, 0, 4)
-		_, backup, server := c.stopHoldersUntilJump()
+		_, backup, server := c.stopHoldersUntilForcedFailover()
 		c.startServer(backup.index, backup.disk.SimulateRestart())
 		time.Sleep(70 * time.Second)
 		server.expectSaved(t, "a", 2, http.StatusOK, 3)

@@ -58,7 +58,7 @@ type Metadata interface {
 type Locator interface {
 	// GetLocationHint returns a location that may be outdated, or the zero value.
 	GetLocationHint(ctx context.Context, stream string) cluster.StreamLocation
-	// IsIsolated reports whether the server's region is cut off from all others.
+	// IsIsolated reports whether the server's region is partitioned from all others.
 	IsIsolated() bool
 }
 
@@ -193,9 +193,9 @@ func New(options Options) (*Service, error) {
 
 // Run serves other servers and runs the timers until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	numberFloor := s.options.Metadata.GetPosition().Generation.NumberFloor
+	minNumber := s.options.Metadata.GetPosition().Generation.MinNumber
 	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
-		if node.EnterGeneration(numberFloor); s.options.Metadata.CheckHistoryIntact() == nil {
+		if node.EnterGeneration(minNumber); s.options.Metadata.CheckHistoryIntact() == nil {
 			s.unconfirmedRecords = nil
 		}
 	})

@@ -43,7 +43,7 @@ func TestBackupThatIsSlowerThanRealTimeIsReplaced(t *testing.T) {
 }
 
 func TestOwnerWhoseDiskIsSlowerThanRealTimeHandsItsStreamOver(t *testing.T) {
-	// A save needs two syncs of the owner: one for the segment, and one for its receipt.
+	// A save needs two syncs of the owner: one for the segment, and one for its commit marker.
 	for delay, expectsHandover := range map[time.Duration]bool{800 * time.Millisecond: false, 1500 * time.Millisecond: true, 4800 * time.Millisecond: true} {
 		runInBubble(t, func(t *testing.T) {
 			c := startCluster(t, 1, 3)

@@ -40,11 +40,11 @@ func (s *Service) ReportEpoch(revocation metadata.Revocation) (isSealed, hasVote
 	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		isSealed = node.IsEpochSealed(revocation.Stream, revocation.Epoch)
 		if revocation.Epoch > revocation.Takedown.Epoch {
-			node.InspectStream(now, revocation.Stream) // A jump replaces silent holders, and its owner reads the new key.
+			node.InspectStream(now, revocation.Stream) // A forced failover replaces unresponsive holders, and its owner reads the new key.
 			return
 		}
 		isSealed = isSealed || !node.HasStreamState(revocation.Stream) // A holder discards its state soon after a takedown.
-		hasVoted = revocation.NeedsVote && node.VoteForJump(now, revocation.Stream, revocation.Epoch)
+		hasVoted = revocation.NeedsVote && node.VoteForForcedFailover(now, revocation.Stream, revocation.Epoch)
 	})
 	return isSealed, hasVoted
 }

@@ -18,7 +18,7 @@ func TestServerThatMissesATakedownGetsNoSegmentFromBeforeARestore(t *testing.T) 
 		uninformed := c.servers[slices.IndexFunc(c.servers, func(s *testServer) bool { return s.lifetime.Err() == nil && !slices.Contains(storing, s) })]
 		uninformed.expectSegment(t, 0)
 		for _, server := range storing {
-			server.ApplyTakedown(testStream, metadata.Takedown{LastNumber: c.metadata.getRecord(testStream).Ceiling})
+			server.ApplyTakedown(testStream, metadata.Takedown{LastNumber: c.metadata.getRecord(testStream).ReservedLimit})
 		}
 		time.Sleep(5 * time.Second)
 		if response := uninformed.fetchSegment(2); response.Code == http.StatusOK {

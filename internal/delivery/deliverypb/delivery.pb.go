@@ -7,12 +7,11 @@
 package deliverypb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -34,7 +33,7 @@ type SlotMessage struct {
 	//	*SlotMessage_LostBodies
 	//	*SlotMessage_FirstServer
 	//	*SlotMessage_Registrations
-	//	*SlotMessage_Rival
+	//	*SlotMessage_Competitor
 	//	*SlotMessage_Contest
 	Kind          isSlotMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -139,10 +138,10 @@ func (x *SlotMessage) GetRegistrations() *Registrations {
 	return nil
 }
 
-func (x *SlotMessage) GetRival() *Rival {
+func (x *SlotMessage) GetCompetitor() *Competitor {
 	if x != nil {
-		if x, ok := x.Kind.(*SlotMessage_Rival); ok {
-			return x.Rival
+		if x, ok := x.Kind.(*SlotMessage_Competitor); ok {
+			return x.Competitor
 		}
 	}
 	return nil
@@ -185,8 +184,8 @@ type SlotMessage_Registrations struct {
 	Registrations *Registrations `protobuf:"bytes,7,opt,name=registrations,proto3,oneof"`
 }
 
-type SlotMessage_Rival struct {
-	Rival *Rival `protobuf:"bytes,8,opt,name=rival,proto3,oneof"`
+type SlotMessage_Competitor struct {
+	Competitor *Competitor `protobuf:"bytes,8,opt,name=competitor,proto3,oneof"`
 }
 
 type SlotMessage_Contest struct {
@@ -205,7 +204,7 @@ func (*SlotMessage_FirstServer) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Registrations) isSlotMessage_Kind() {}
 
-func (*SlotMessage_Rival) isSlotMessage_Kind() {}
+func (*SlotMessage_Competitor) isSlotMessage_Kind() {}
 
 func (*SlotMessage_Contest) isSlotMessage_Kind() {}
 
@@ -562,28 +561,28 @@ func (x *Registration) GetRank() uint64 {
 	return 0
 }
 
-// Rival states that server may have a slot of the viewer too.
-type Rival struct {
+// Competitor states that server may have a slot of the viewer too.
+type Competitor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Rival) Reset() {
-	*x = Rival{}
+func (x *Competitor) Reset() {
+	*x = Competitor{}
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Rival) String() string {
+func (x *Competitor) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Rival) ProtoMessage() {}
+func (*Competitor) ProtoMessage() {}
 
-func (x *Rival) ProtoReflect() protoreflect.Message {
+func (x *Competitor) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_delivery_deliverypb_delivery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -595,12 +594,12 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Rival.ProtoReflect.Descriptor instead.
-func (*Rival) Descriptor() ([]byte, []int) {
+// Deprecated: Use Competitor.ProtoReflect.Descriptor instead.
+func (*Competitor) Descriptor() ([]byte, []int) {
 	return file_internal_delivery_deliverypb_delivery_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Rival) GetServer() string {
+func (x *Competitor) GetServer() string {
 	if x != nil {
 		return x.Server
 	}
@@ -656,7 +655,7 @@ var File_internal_delivery_deliverypb_delivery_proto protoreflect.FileDescriptor
 
 const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\x96\x04\n" +
+	"+internal/delivery/deliverypb/delivery.proto\x12\x10bitlark.delivery\"\xa5\x04\n" +
 	"\vSlotMessage\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x125\n" +
 	"\areserve\x18\x02 \x01(\v2\x19.bitlark.delivery.ReserveH\x00R\areserve\x128\n" +
@@ -665,8 +664,10 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\vlost_bodies\x18\x05 \x01(\v2\x1c.bitlark.delivery.LostBodiesH\x00R\n" +
 	"lostBodies\x12B\n" +
 	"\ffirst_server\x18\x06 \x01(\v2\x1d.bitlark.delivery.FirstServerH\x00R\vfirstServer\x12G\n" +
-	"\rregistrations\x18\a \x01(\v2\x1f.bitlark.delivery.RegistrationsH\x00R\rregistrations\x12/\n" +
-	"\x05rival\x18\b \x01(\v2\x17.bitlark.delivery.RivalH\x00R\x05rival\x125\n" +
+	"\rregistrations\x18\a \x01(\v2\x1f.bitlark.delivery.RegistrationsH\x00R\rregistrations\x12>\n" +
+	"\n" +
+	"competitor\x18\b \x01(\v2\x1c.bitlark.delivery.CompetitorH\x00R\n" +
+	"competitor\x125\n" +
 	"\acontest\x18\t \x01(\v2\x19.bitlark.delivery.ContestH\x00R\acontestB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\aReserve\x12\x16\n" +
@@ -691,8 +692,9 @@ const file_internal_delivery_deliverypb_delivery_proto_rawDesc = "" +
 	"\x05slots\x18\x01 \x03(\v2\x1e.bitlark.delivery.RegistrationR\x05slots\"?\n" +
 	"\fRegistration\x12\x1b\n" +
 	"\tviewer_id\x18\x01 \x01(\x06R\bviewerId\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x06R\x04rank\"\x1f\n" +
-	"\x05Rival\x12\x16\n" +
+	"\x04rank\x18\x02 \x01(\x06R\x04rank\"$\n" +
+	"\n" +
+	"Competitor\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\"\x1d\n" +
 	"\aContest\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x06R\x04rankB6Z4bitlark.example/bitlark/internal/delivery/deliverypbb\x06proto3"
@@ -719,7 +721,7 @@ var file_internal_delivery_deliverypb_delivery_proto_goTypes = []any{
 	(*LostBodies)(nil),    // 5: bitlark.delivery.LostBodies
 	(*Registrations)(nil), // 6: bitlark.delivery.Registrations
 	(*Registration)(nil),  // 7: bitlark.delivery.Registration
-	(*Rival)(nil),         // 8: bitlark.delivery.Rival
+	(*Competitor)(nil),    // 8: bitlark.delivery.Competitor
 	(*Contest)(nil),       // 9: bitlark.delivery.Contest
 	nil,                   // 10: bitlark.delivery.LostBodies.ViewerIdsEntry
 }
@@ -730,7 +732,7 @@ var file_internal_delivery_deliverypb_delivery_proto_depIdxs = []int32{
 	5,  // 3: bitlark.delivery.SlotMessage.lost_bodies:type_name -> bitlark.delivery.LostBodies
 	2,  // 4: bitlark.delivery.SlotMessage.first_server:type_name -> bitlark.delivery.FirstServer
 	6,  // 5: bitlark.delivery.SlotMessage.registrations:type_name -> bitlark.delivery.Registrations
-	8,  // 6: bitlark.delivery.SlotMessage.rival:type_name -> bitlark.delivery.Rival
+	8,  // 6: bitlark.delivery.SlotMessage.competitor:type_name -> bitlark.delivery.Competitor
 	9,  // 7: bitlark.delivery.SlotMessage.contest:type_name -> bitlark.delivery.Contest
 	10, // 8: bitlark.delivery.LostBodies.viewer_ids:type_name -> bitlark.delivery.LostBodies.ViewerIdsEntry
 	7,  // 9: bitlark.delivery.Registrations.slots:type_name -> bitlark.delivery.Registration
@@ -753,7 +755,7 @@ func file_internal_delivery_deliverypb_delivery_proto_init() {
 		(*SlotMessage_LostBodies)(nil),
 		(*SlotMessage_FirstServer)(nil),
 		(*SlotMessage_Registrations)(nil),
-		(*SlotMessage_Rival)(nil),
+		(*SlotMessage_Competitor)(nil),
 		(*SlotMessage_Contest)(nil),
 	}
 	type x struct{}

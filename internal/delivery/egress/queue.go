@@ -18,8 +18,8 @@ const (
 	idleBurst = 5 * time.Millisecond
 	// MaxPopDelay is how late a call to Pop may be without a loss of throughput.
 	MaxPopDelay = 100 * time.Millisecond
-	// maxDebt bounds how long traffic that did not wait delays the traffic that does.
-	maxDebt = 2 * time.Second
+	// maxDeficit bounds how long traffic that did not wait delays the traffic that does.
+	maxDeficit = 2 * time.Second
 	// firstShare and firstBurst bound the first segments that start without waiting.
 	firstShare = 0.75
 	firstBurst = 300 * time.Millisecond
@@ -111,15 +111,15 @@ func (q *Queue[T]) SetRequiredRates(now time.Duration, copyBps, repairBps int64)
 	}
 	spareShare := pacingShare - float64(copyBps+repairBps)/float64(q.capacityBps)
 	q.newWindowShare = min(previousShare+newWindowShareGrowth*elapsed.Seconds(), max(spareShare, minBackgroundShare))
-	if debt := q.newWindowReadyAt - now; debt > 0 && q.newWindowShare > previousShare { // The bucket now fills faster.
-		q.newWindowReadyAt = now + time.Duration(float64(debt)*previousShare/q.newWindowShare)
+	if deficit := q.newWindowReadyAt - now; deficit > 0 && q.newWindowShare > previousShare { // The bucket now fills faster.
+		q.newWindowReadyAt = now + time.Duration(float64(deficit)*previousShare/q.newWindowShare)
 	}
 }
 
 // LimitRepair keeps ClassRepair to limitBps, which must be positive, also on an idle link.
 func (q *Queue[T]) LimitRepair(now time.Duration, limitBps int64) {
-	if debt := q.repairReadyAt - now; debt > 0 && limitBps != q.repairLimitBps {
-		q.repairReadyAt = now + time.Duration(float64(debt)*float64(q.repairLimitBps)/float64(limitBps))
+	if deficit := q.repairReadyAt - now; deficit > 0 && limitBps != q.repairLimitBps {
+		q.repairReadyAt = now + time.Duration(float64(deficit)*float64(q.repairLimitBps)/float64(limitBps))
 	}
 	q.repairLimitBps = limitBps
 }
@@ -339,7 +339,7 @@ func (q *Queue[T]) debitLink(now, linkTime time.Duration) {
 	if now-q.idleAt < burstDuration {
 		linkTime = time.Duration(float64(linkTime) * pacingShare / burstPacingShare)
 	}
-	q.linkReadyAt = min(q.linkReadyAt+linkTime, now+maxDebt)
+	q.linkReadyAt = min(q.linkReadyAt+linkTime, now+maxDeficit)
 }
 
 // debitShare returns readyAt after bytes are taken from a bucket that fills at share of the link and

@@ -63,7 +63,7 @@ type Scheduler struct {
 	chargedRate          decayingRate
 	repairBytes          int64 // Granted since New.
 	repairPace           repairPace
-	loan                 loan
+	burstUsage           burstUsage
 	timer                *time.Timer
 	timerDue             time.Duration
 }

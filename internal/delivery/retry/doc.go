@@ -18,7 +18,7 @@
 //     first three go to the standbys), or five despite failures, and then one in every 2 to 4 s or 1 to 2 s. It is 5
 //     to 10 s while the last one waits for a node to accept its connection, and 10 to 40 s while a resume waits at
 //     two, unless the viewer can return to a node.
-//  4. Follow no second redirect to a silent node. After one that was no planned move, requests have hops=3 until the
+//  4. Follow no second redirect to an unresponsive node. After one that was no planned move, requests have hops=3 until the
 //     viewer is served or refused for capacity. A server then serves or refuses.
 //  5. The handshakes of a resume begin just before a poll is overdue. Its request waits until then.
 //

@@ -14,7 +14,7 @@ type Allowance struct{ readyAt time.Time }
 // spare capacity.
 func (a Allowance) GetReadyTime() time.Time { return a.readyAt }
 
-// ChargeBody charges size bytes at rateBps. The debt never exceeds that of one body.
+// ChargeBody charges size bytes at rateBps. The deficit never exceeds that of one body.
 func (a *Allowance) ChargeBody(now time.Time, size int, rateBps int64) {
 	credit := min(max(now.Sub(a.readyAt), 0), timeouts.RateCredit)
 	a.readyAt = now.Add(timing.ComputeTransferTime(size, rateBps) - credit)

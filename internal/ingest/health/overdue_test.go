@@ -21,7 +21,7 @@ func TestSaveIsOverdueUntilAnyOwnerSavesTheNext(t *testing.T) {
 			}
 		}
 		tail := newSegment("first", 0, 1)
-		former.RecordSave("show", tail, metadata.SegmentRecord{}, 0)
+		former.RecordSave("show", tail, metadata.EntryHeader{}, 0)
 		time.Sleep(time.Minute)
 		checkOverdue(true)
 		for index := range uint64(200) {
@@ -37,7 +37,7 @@ func TestIndexesBeforeTheFirstSaveAreDropped(t *testing.T) {
 		tracker, saved := NewTracker("self", slog.New(slog.DiscardHandler)), newSegment(broadcastID, 3, 1)
 		for range 2 {
 			tracker.RecordBroadcastStart("show", saved)
-			tracker.RecordSave("show", saved, metadata.SegmentRecord{}, 0)
+			tracker.RecordSave("show", saved, metadata.EntryHeader{}, 0)
 		}
 		if actual := tracker.ListReports(Selection{IncludesAll: true})["show"].DroppedUploadCount; actual != expected {
 			t.Errorf("broadcast %q has %d dropped uploads, expected %d", broadcastID, actual, expected)

@@ -48,7 +48,7 @@ type Tracker struct {
 }
 
 type entry struct {
-	newest metadata.SegmentRecord
+	newest metadata.EntryHeader
 	media  *api.MediaHealth // Immutable.
 	// tookOverAt is the latest save that has followed one of another server.
 	tookOverAt time.Time
@@ -83,7 +83,7 @@ func NewTracker(self cluster.NodeID, logger *slog.Logger) *Tracker {
 
 // RecordSave records a new segment. epochTail is the newest segment before its epoch, which another server may have saved.
 // The encoder has not used the unusedIndexCount indexes below that of saved.
-func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRecord, unusedIndexCount uint64) {
+func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.EntryHeader, unusedIndexCount uint64) {
 	if t == nil {
 		return
 	}
@@ -115,7 +115,7 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.SegmentRec
 }
 
 // RecordBroadcastStart counts the indexes below that of saved, the first segment of its broadcast. It must precede RecordSave.
-func (t *Tracker) RecordBroadcastStart(stream string, saved metadata.SegmentRecord) {
+func (t *Tracker) RecordBroadcastStart(stream string, saved metadata.EntryHeader) {
 	if t == nil || saved.Index == 0 || strings.HasPrefix(saved.BroadcastID, HLSBroadcastPrefix) {
 		return
 	}

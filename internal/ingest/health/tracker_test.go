@@ -15,16 +15,16 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-func newSegment(broadcastID string, index, number uint64) metadata.SegmentRecord {
-	return metadata.SegmentRecord{BroadcastID: broadcastID, Index: index, Info: segment.Info{Number: number, Size: 500, Duration: 2 * time.Second}}
+func newSegment(broadcastID string, index, number uint64) metadata.EntryHeader {
+	return metadata.EntryHeader{BroadcastID: broadcastID, Index: index, Info: segment.Info{Number: number, Size: 500, Duration: 2 * time.Second}}
 }
 
 func TestReportsOfSuccessiveOwnersMerge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		former, current := NewTracker("former", slog.New(slog.DiscardHandler)), NewTracker("current", slog.New(slog.DiscardHandler))
 		tail := newSegment("first", 7, 2)
-		former.RecordSave("show", newSegment("first", 5, 1), metadata.SegmentRecord{}, 0)
-		former.RecordSave("show", tail, metadata.SegmentRecord{}, 0)
+		former.RecordSave("show", newSegment("first", 5, 1), metadata.EntryHeader{}, 0)
+		former.RecordSave("show", tail, metadata.EntryHeader{}, 0)
 		time.Sleep(time.Minute)
 		current.RecordSave("show", newSegment("first", 10, 3), tail, 0)
 		current.RecordSave("show", newSegment("first", 10, 3), tail, 0)
@@ -44,8 +44,8 @@ func TestReportsOfSuccessiveOwnersMerge(t *testing.T) {
 
 func TestUnusedIndexesAreNoDrops(t *testing.T) {
 	tracker := NewTracker("self", slog.New(slog.DiscardHandler))
-	tracker.RecordSave("show", newSegment("first", 18, 1), metadata.SegmentRecord{}, 0)
-	tracker.RecordSave("show", newSegment("first", 110, 2), metadata.SegmentRecord{}, 90)
+	tracker.RecordSave("show", newSegment("first", 18, 1), metadata.EntryHeader{}, 0)
+	tracker.RecordSave("show", newSegment("first", 110, 2), metadata.EntryHeader{}, 90)
 	if actual := tracker.ListReports(Selection{IncludesAll: true})["show"].DroppedUploadCount; actual != 1 {
 		t.Errorf("dropped uploads = %d, expected only index 19", actual)
 	}
@@ -60,7 +60,7 @@ func TestRejectionsHaveBoundedMemoryAndLogLines(t *testing.T) {
 			request.SetPathValue("stream", fmt.Sprint("unknown-", index))
 			tracker.RecordRejection(request, api.NewInvalidKeyProblem("unknown"))
 		}
-		tracker.RecordSave("show", newSegment("first", 0, 1), metadata.SegmentRecord{}, 0)
+		tracker.RecordSave("show", newSegment("first", 0, 1), metadata.EntryHeader{}, 0)
 		all := Selection{IncludesAll: true}
 		if entryCount, lineCount := len(tracker.ListReports(all)), bytes.Count(log.Bytes(), []byte("\n")); entryCount != maxUnsavedStreams+1 || lineCount != maxLogBurst {
 			t.Errorf("%d entries and %d log lines, expected %d and %d", entryCount, lineCount, maxUnsavedStreams+1, maxLogBurst)

@@ -41,18 +41,18 @@ type file struct {
 	fileName
 	// upload has the body as it has arrived.
 	upload ingest.Upload
-	// hasSection is true if an MP4 body starts with an initialization section, which ffmpeg omits.
-	hasSection bool
+	// hasInitSection is true if an MP4 body starts with an initialization section, which ffmpeg omits.
+	hasInitSection bool
 	// timing is zero if the media cannot be parsed.
 	timing  media.Timing
 	isFirst bool // Of its run.
 	// listing is zero if no playlist with the file has arrived in time.
 	listing listing
 	// predecessor is the previous file of the run if this server has just saved it, and otherwise nil.
-	predecessor      *file
-	hasMissedSection bool
-	isMeasured       bool // By the estimator of its rendition.
-	receivedAt       time.Time
+	predecessor          *file
+	hasMissedInitSection bool
+	isMeasured           bool // By the estimator of its rendition.
+	receivedAt           time.Time
 	// rendition is empty unless the run has renditions. index is then the media sequence number.
 	rendition string
 }
@@ -60,13 +60,13 @@ type file struct {
 // newFile describes the body of upload. Segments are opaque to the cluster, so MPEG-TS that cannot be parsed is accepted too.
 func newFile(name string, upload ingest.Upload) (*file, error) {
 	f := &file{fileName: parseFileName(name), upload: upload, receivedAt: time.Now(), timing: measureSegment(upload.Body)}
-	switch section, fragments, isMP4 := media.SplitMP4(upload.Body); {
+	switch initSection, fragments, isMP4 := media.SplitMP4(upload.Body); {
 	case len(upload.Body) == 0:
 		return nil, api.NewInvalidRequest("file %.60q is empty, as with -hls_flags single_file; %s", name, byteRangeCause)
 	case f.pattern == "":
 		return nil, api.NewInvalidRequest("file name is %.60q, expected one that ends in a rising number, such as index7.ts; remove -hls_flags single_file", name)
 	case isMP4:
-		f.upload.ContentType, f.hasSection = media.ContentTypeMP4, section != nil
+		f.upload.ContentType, f.hasInitSection = media.ContentTypeMP4, initSection != nil
 		f.isFirst = f.index == 0 || media.ReadFragmentNumber(fragments) == 1
 	case path.Ext(name) != ".ts":
 		return nil, api.NewInvalidRequest("file %.60q is not fragmented MP4", name)
@@ -86,8 +86,8 @@ func isCiphertext(body []byte) bool {
 		len(slices.Compact(slices.Sorted(slices.Values(body[:encryptedPacketSize])))) >= minValueCount
 }
 
-func (f *file) needsSection() bool {
-	return f.upload.ContentType == media.ContentTypeMP4 && !f.hasSection
+func (f *file) needsInitSection() bool {
+	return f.upload.ContentType == media.ContentTypeMP4 && !f.hasInitSection
 }
 
 // getRunID takes "" for a run with renditions.
@@ -122,11 +122,11 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 			blockedTimer = time.AfterFunc(blockedDelay, func() { r.addBlockedIndex(ctx, index) })
 		}
 		result, err = r.submitFile(ctx, f, awaitsPredecessor)
-		if _, isTransient := getRetryDelay(err); !isTransient || isPredecessorMissing(err) || errors.Is(err, errSectionMissing) {
+		if _, isTransient := getRetryDelay(err); !isTransient || isPredecessorMissing(err) || errors.Is(err, errInitSectionMissing) {
 			blockedTimer.Stop()
 			blockedTimer = nil
 		}
-		if errors.Is(err, errSectionMissing) && time.Since(startedAt) >= arrivalTimeout {
+		if errors.Is(err, errInitSectionMissing) && time.Since(startedAt) >= arrivalTimeout {
 			return api.NewInvalidRequest("the initialization section of run %d, such as init.mp4, has not arrived; restart ffmpeg, or add -hls_fmp4_init_resend 1", r.name)
 		}
 		return err
@@ -168,11 +168,11 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 		}
 		lastDuration, upload.Run.FollowsInterruption = r.listings.lastDuration, r.interruptedIndex != nil && *r.interruptedIndex < f.index
 	})
-	section, err := admit(ctx, f)
+	initSection, err := admit(ctx, f)
 	if err != nil {
 		return ingest.Result{}, err
-	} else if section != nil {
-		upload.Body = slices.Concat(section, upload.Body)
+	} else if initSection != nil {
+		upload.Body = slices.Concat(initSection, upload.Body)
 	}
 	var gap time.Duration
 	if previous := f.predecessor; previous != nil && previous.timing.Duration != 0 && f.timing.Duration != 0 {

@@ -25,7 +25,7 @@ const (
 type listing struct {
 	fileName
 	// playlist and section are file names. section is empty for MPEG-TS.
-	playlist, section string
+	playlist, initSection string
 	// duration is 0 if it is malformed, or an integer, which RFC 8216 4.3.2.1 defines as rounded.
 	duration time.Duration
 	// unusedIndexCount is the number of indexes between this file and the previous one of its playlist, as with -strftime.

@@ -29,13 +29,13 @@ const (
 type variantOffers struct {
 	turn *semaphore.Weighted // Immutable.
 	// offered has the variants that this server has seen, which one write adds to the record.
-	offered           []metadata.EncoderRendition
-	bitrates          map[string]media.BitrateEstimator
-	recoveredSections map[string][]byte
+	offered               []metadata.EncoderRendition
+	bitrates              map[string]media.BitrateEstimator
+	recoveredInitSections map[string][]byte
 }
 
 func newVariantOffers() variantOffers {
-	return variantOffers{turn: semaphore.NewWeighted(1), bitrates: make(map[string]media.BitrateEstimator), recoveredSections: make(map[string][]byte)}
+	return variantOffers{turn: semaphore.NewWeighted(1), bitrates: make(map[string]media.BitrateEstimator), recoveredInitSections: make(map[string][]byte)}
 }
 
 // mergeVariant adds variant to variants, or completes its element. It ignores a variant beyond the limit.
@@ -99,8 +99,8 @@ func (r *run) offerPlaylist(ctx context.Context, last listing) error {
 }
 
 // describeFile returns variant with the declaration that follows from f and section.
-func describeFile(variant metadata.EncoderRendition, f *file, section []byte) metadata.EncoderRendition {
-	name, body := variant.Name, slices.Concat(section, f.upload.Body)
+func describeFile(variant metadata.EncoderRendition, f *file, initSection []byte) metadata.EncoderRendition {
+	name, body := variant.Name, slices.Concat(initSection, f.upload.Body)
 	variant.Rendition = media.DescribeRendition(media.Segment{Body: body, Duration: cmp.Or(f.listing.duration, f.estimateDuration(body, 0))})
 	variant.Name = name
 	return variant
@@ -119,8 +119,8 @@ func (r *run) offerFile(ctx context.Context, f *file, own *ticket) {
 		return
 	}
 	timing.SleepFor(ctx, time.Until(f.receivedAt.Add(variantTimeout/2))) // The section arrives with the file.
-	if section := r.getRecord().Sections[f.listing.section]; section != nil || !f.needsSection() {
-		r.offerVariant(describeFile(f.listing.describeVariant(), f, section))
+	if initSection := r.getRecord().InitSections[f.listing.initSection]; initSection != nil || !f.needsInitSection() {
+		r.offerVariant(describeFile(f.listing.describeVariant(), f, initSection))
 	}
 	timing.SleepFor(ctx, time.Until(f.receivedAt.Add(variantTimeout)))
 	if r.getRecord().HasRenditions() {
@@ -136,11 +136,11 @@ func (r *run) declareVariant(ctx context.Context, variant metadata.EncoderRendit
 		return err
 	}
 	if index := findRendition(record.Renditions, variant.Name); index < 0 || isUndeclared(record.Renditions[index]) {
-		section, err := r.loadSection(ctx, f)
+		initSection, err := r.loadInitSection(ctx, f)
 		if err != nil {
 			return err
 		}
-		r.offerVariant(describeFile(variant, f, section))
+		r.offerVariant(describeFile(variant, f, initSection))
 		if err := cmp.Or(r.storeOffers(ctx), checkVariant(r.getRecord(), variant)); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 		case tag == "#EXT-X-MAP":
 			_, uri, _ := strings.Cut(attributes, `URI="`)
 			uri, _, _ = strings.Cut(uri, `"`)
-			next.section = resolveName(name, uri)
+			next.initSection = resolveName(name, uri)
 		case tag == "#EXT-X-KEY" && !strings.Contains(attributes, "METHOD=NONE"):
 			parsed.refusal = encryptionCause
 		case tag == "#EXT-X-BYTERANGE":

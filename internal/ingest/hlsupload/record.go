@@ -59,7 +59,7 @@ func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRec
 		} else if bytes.Equal(stored.KeyDigest, r.keyDigest[:]) {
 			next.WaitingRuns = slices.DeleteFunc(slices.Clone(stored.WaitingRuns), func(name uint64) bool { return name <= r.name })
 		}
-		next.Revision, next.Sections, next.Renditions = stored.Revision, maps.Clone(next.Sections), slices.Clone(next.Renditions)
+		next.Revision, next.InitSections, next.Renditions = stored.Revision, maps.Clone(next.InitSections), slices.Clone(next.Renditions)
 		if err := change(&next); err != nil || (reflect.DeepEqual(next, stored) && !stored.NeedsRenewal()) {
 			return err
 		}
@@ -77,7 +77,7 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
 		return metadata.EncoderRecord{}, err
 	}
-	if err := r.recordWrites.WaitN(ctx, max(countSectionBytes(next), minRecordBytes)); err != nil {
+	if err := r.recordWrites.WaitN(ctx, max(countInitSectionBytes(next), minRecordBytes)); err != nil {
 		return metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
 	}
 	return r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)

@@ -32,7 +32,7 @@ func (l listing) getRenditionName() string {
 
 // describeVariant returns what the entry tells about its variant.
 func (l listing) describeVariant() metadata.EncoderRendition {
-	variant := metadata.EncoderRendition{Playlist: l.playlist, Section: l.section}
+	variant := metadata.EncoderRendition{Playlist: l.playlist, InitSection: l.initSection}
 	variant.Name = l.getRenditionName()
 	if prefix, found := strings.CutSuffix(strings.TrimSuffix(l.name, path.Ext(l.name)), strconv.FormatUint(l.sequence, 10)); found {
 		// By default the playlist's name is the prefix. In other names, several zeros pad the number.

@@ -44,13 +44,13 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {
 			return newUnlistedProblem(f.name)
 		}
-		f.listing.section = variant.Section
+		f.listing.initSection = variant.InitSection
 	}
 	if err := r.declareVariant(ctx, variant, f); err != nil {
 		return err
 	}
 	f.rendition, f.pattern, f.index, f.listing.unusedIndexCount, f.predecessor = variant.Name, "", index, 0, nil
-	f.isFirst = index == 0 || (f.isFirst && f.needsSection())
+	f.isFirst = index == 0 || (f.isFirst && f.needsInitSection())
 	isInTurn := false
 	r.updateState(func() { isInTurn, own.rendition, own.rank = own.rendition != "", f.rendition, index+1 })
 	if !isInTurn {
@@ -73,7 +73,7 @@ func (r *run) recoverRenditions(ctx context.Context) {
 }
 
 // findNewestUpload returns the newest segment of a rendition, if that is of the run.
-func (r *run) findNewestUpload(ctx context.Context, rendition string) (newest metadata.SegmentRecord, found bool) {
+func (r *run) findNewestUpload(ctx context.Context, rendition string) (newest metadata.EntryHeader, found bool) {
 	uploads, _ := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
 	for _, newest := range slices.Backward(uploads) {
 		if !newest.IsGap {
@@ -84,41 +84,41 @@ func (r *run) findNewestUpload(ctx context.Context, rendition string) (newest me
 }
 
 // admitRenditionFile is admitFile for a file with a rendition.
-func (r *run) admitRenditionFile(ctx context.Context, f *file) (section []byte, err error) {
+func (r *run) admitRenditionFile(ctx context.Context, f *file) (initSection []byte, err error) {
 	r.renewRecord(ctx)
 	if record := r.getRecord(); record.Refusal != "" {
 		return nil, r.newRefusal(record.Refusal)
 	}
-	return r.loadSection(ctx, f)
+	return r.loadInitSection(ctx, f)
 }
 
-// loadSection returns the section that f lacks, if any.
-func (r *run) loadSection(ctx context.Context, f *file) ([]byte, error) {
-	getSection := func() (section []byte) {
+// loadInitSection returns the section that f lacks, if any.
+func (r *run) loadInitSection(ctx context.Context, f *file) ([]byte, error) {
+	getInitSection := func() (initSection []byte) {
 		r.readState(func() {
-			if section = r.record.Sections[f.listing.section]; section == nil {
-				section = r.variants.recoveredSections[f.rendition]
+			if initSection = r.record.InitSections[f.listing.initSection]; initSection == nil {
+				initSection = r.variants.recoveredInitSections[f.rendition]
 			}
 		})
-		return section
+		return initSection
 	}
-	if !f.needsSection() {
+	if !f.needsInitSection() {
 		return nil, nil
-	} else if getSection() == nil {
+	} else if getInitSection() == nil {
 		r.refreshRecord(ctx)
 	}
-	if section := getSection(); section != nil {
-		return section, nil
+	if initSection := getInitSection(); initSection != nil {
+		return initSection, nil
 	} else if newest, found := r.findNewestUpload(ctx, f.rendition); found && f.rendition != "" {
 		saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, f.rendition, newest.Number)
 		if err != nil {
 			return nil, err
 		}
-		section, _, _ = media.SplitMP4(saved.Body)
-		r.updateState(func() { r.variants.recoveredSections[f.rendition] = bytes.Clone(section) })
-		return section, nil
+		initSection, _, _ = media.SplitMP4(saved.Body)
+		r.updateState(func() { r.variants.recoveredInitSections[f.rendition] = bytes.Clone(initSection) })
+		return initSection, nil
 	}
-	return nil, errSectionMissing
+	return nil, errInitSectionMissing
 }
 
 // declareRenditions completes the upload of f. The bitrates are measured, because ffmpeg sends the same headers with all variants.

@@ -46,9 +46,9 @@ const (
 type Ingest interface {
 	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
-	ListUploads(ctx context.Context, stream string) ([]metadata.SegmentRecord, error)
+	ListUploads(ctx context.Context, stream string) ([]metadata.EntryHeader, error)
 	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
-	ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.SegmentRecord, error)
+	ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error)
 	ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error)
 }
 
@@ -349,9 +349,9 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 	if err != nil {
 		return err
 	}
-	section, fragments, isMP4 := media.SplitMP4(body)
-	if len(section) > media.MaxInitializationBytes {
-		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(section), media.MaxInitializationBytes)
+	initSection, fragments, isMP4 := media.SplitMP4(body)
+	if len(initSection) > media.MaxInitializationBytes {
+		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initSection), media.MaxInitializationBytes)
 	}
 	if isMP4 && len(fragments) == 0 {
 		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
@@ -360,7 +360,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		r.waitForEarlierRuns(ctx)
 		r.waitForTurn(ctx, own, time.Now()) // The files of the previous run still need their record.
 		r.removeTicket(own)
-		if err = r.storeSection(ctx, name, bytes.Clone(section)); err == nil {
+		if err = r.storeInitSection(ctx, name, bytes.Clone(initSection)); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
 		}
 		return err

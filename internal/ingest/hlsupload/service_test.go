@@ -50,7 +50,7 @@ func (*fakeCluster) EndRun(context.Context, string, string, ownership.RunFile, u
 	return nil
 }
 
-func (*fakeCluster) ListUploads(context.Context, string) ([]metadata.SegmentRecord, error) {
+func (*fakeCluster) ListUploads(context.Context, string) ([]metadata.EntryHeader, error) {
 	return nil, nil
 }
 
@@ -209,7 +209,7 @@ func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
 	})
 }
 
-func TestSectionsOfOneKeyCauseFewWritesToEtcd(t *testing.T) {
+func TestInitSectionsOfOneKeyCauseFewWritesToEtcd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &fakeCluster{}
 		server, startedAt := newTestServer(cluster), time.Now()

@@ -17,31 +17,31 @@ const (
 	// below the limit of such reads, because anyone can send a key that needs etcd.
 	maxKeyWaiterCount = 256
 	keyRetryDelay     = time.Second
-	// maxWaitingSectionBytes bounds the memory of the waiting sections. Each also counts requestOverheadBytes.
-	maxWaitingSectionBytes = 128 << 20
-	requestOverheadBytes   = 32 << 10
-	maxPrefixBytes         = media.MaxInitializationBytes + 1
+	// maxWaitingInitSectionBytes bounds the memory of the waiting sections. Each also counts requestOverheadBytes.
+	maxWaitingInitSectionBytes = 128 << 20
+	requestOverheadBytes       = 32 << 10
+	maxPrefixBytes             = media.MaxInitializationBytes + 1
 )
 
 // keyWaiters bounds the requests that wait for etcd to verify their key. Initialization sections have their own
 // budget, because ffmpeg sends each once, and a run saves nothing without it.
 type keyWaiters struct {
-	sectionBytes, otherRequests, checks *semaphore.Weighted
+	initSectionBytes, otherRequests, checks *semaphore.Weighted
 }
 
 func newKeyWaiters() keyWaiters {
-	return keyWaiters{semaphore.NewWeighted(maxWaitingSectionBytes), semaphore.NewWeighted(maxKeyWaiterCount), semaphore.NewWeighted(maxKeyWaiterCount)}
+	return keyWaiters{semaphore.NewWeighted(maxWaitingInitSectionBytes), semaphore.NewWeighted(maxKeyWaiterCount), semaphore.NewWeighted(maxKeyWaiterCount)}
 }
 
 // admitRequest returns a function that ends the wait of request, or nil if request must not wait. The error is that of reading the body.
-func (w keyWaiters) admitRequest(writer http.ResponseWriter, request *http.Request, mayBeSection bool) (release func(), err error) {
-	if mayBeSection && w.sectionBytes.TryAcquire(requestOverheadBytes+maxPrefixBytes) {
-		sectionBytes, err := bufferSectionBody(writer, request)
-		if sectionBytes > 0 {
-			w.sectionBytes.Release(maxPrefixBytes - sectionBytes)
-			return func() { w.sectionBytes.Release(requestOverheadBytes + sectionBytes) }, nil
+func (w keyWaiters) admitRequest(writer http.ResponseWriter, request *http.Request, mayBeInitSection bool) (release func(), err error) {
+	if mayBeInitSection && w.initSectionBytes.TryAcquire(requestOverheadBytes+maxPrefixBytes) {
+		initSectionBytes, err := bufferInitSectionBody(writer, request)
+		if initSectionBytes > 0 {
+			w.initSectionBytes.Release(maxPrefixBytes - initSectionBytes)
+			return func() { w.initSectionBytes.Release(requestOverheadBytes + initSectionBytes) }, nil
 		}
-		if w.sectionBytes.Release(requestOverheadBytes + maxPrefixBytes); err != nil {
+		if w.initSectionBytes.Release(requestOverheadBytes + maxPrefixBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -51,9 +51,9 @@ func (w keyWaiters) admitRequest(writer http.ResponseWriter, request *http.Reque
 	return func() { w.otherRequests.Release(1) }, nil
 }
 
-// bufferSectionBody detaches the body of request from its connection, which a restore of etcd closes, unless it is too large for a
-// section. sectionBytes is 0 unless the body is a section.
-func bufferSectionBody(writer http.ResponseWriter, request *http.Request) (sectionBytes int64, err error) {
+// bufferInitSectionBody detaches the body of request from its connection, which a restore of etcd closes, unless it is too large for a
+// section. initSectionBytes is 0 unless the body is a section.
+func bufferInitSectionBody(writer http.ResponseWriter, request *http.Request) (initSectionBytes int64, err error) {
 	prefix, err := requestbody.ReadPrefix(writer, request, maxPrefixBytes)
 	if err != nil {
 		return 0, err

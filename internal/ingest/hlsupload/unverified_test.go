@@ -31,14 +31,14 @@ func (u uncachedKeyCluster) VerifyKey(ctx context.Context, stream, key string) e
 	return u.fakeCluster.VerifyKey(ctx, stream, key)
 }
 
-// sendSectionAfterUploads returns the status of a section that follows .mp4 uploads of bodySizes to other streams,
+// sendInitSectionAfterUploads returns the status of a section that follows .mp4 uploads of bodySizes to other streams,
 // while no key can be checked.
-func sendSectionAfterUploads(t *testing.T, bodySizes []int) (status int) {
-	return sendSectionAfterBodies(t, make([]byte, 1<<20), bodySizes)
+func sendInitSectionAfterUploads(t *testing.T, bodySizes []int) (status int) {
+	return sendInitSectionAfterBodies(t, make([]byte, 1<<20), bodySizes)
 }
 
-// sendSectionAfterBodies is sendSectionAfterUploads with bodies that repeat content.
-func sendSectionAfterBodies(t *testing.T, content []byte, bodySizes []int) (status int) {
+// sendInitSectionAfterBodies is sendInitSectionAfterUploads with bodies that repeat content.
+func sendInitSectionAfterBodies(t *testing.T, content []byte, bodySizes []int) (status int) {
 	synctest.Test(t, func(*testing.T) {
 		cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(unverifiedOutageDuration)}
 		server := newTestServer(cluster)
@@ -60,31 +60,31 @@ func sendSectionAfterBodies(t *testing.T, content []byte, bodySizes []int) (stat
 	return status
 }
 
-func TestLargeUnverifiedUploadsDoNotDisplaceASection(t *testing.T) {
+func TestLargeUnverifiedUploadsDoNotDisplaceAnInitSection(t *testing.T) {
 	bodySizes := slices.Concat(slices.Repeat([]int{16 << 20}, 16), slices.Repeat([]int{500_000}, 4), slices.Repeat([]int{1000}, 20))
-	if status := sendSectionAfterUploads(t, bodySizes); status != http.StatusNoContent {
+	if status := sendInitSectionAfterUploads(t, bodySizes); status != http.StatusNoContent {
 		t.Errorf("status of init.mp4 = %d, expected 204", status)
 	}
 }
 
-func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceASection(t *testing.T) {
+func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceAnInitSection(t *testing.T) {
 	for _, uploadCount := range []int{maxKeyWaiterCount - 1, maxKeyWaiterCount, 5000} {
-		if status := sendSectionAfterUploads(t, slices.Repeat([]int{1}, uploadCount)); status != http.StatusNoContent {
+		if status := sendInitSectionAfterUploads(t, slices.Repeat([]int{1}, uploadCount)); status != http.StatusNoContent {
 			t.Errorf("status of init.mp4 after %d uploads = %d, expected 204", uploadCount, status)
 		}
 	}
 }
 
-func TestSectionsWithWrongKeysDoNotDisplaceAValidSection(t *testing.T) {
-	section := []byte(formatBox("moov", "other"))
-	sendAfterSections := func(sectionCount int) int {
-		return sendSectionAfterBodies(t, section, slices.Repeat([]int{len(section)}, sectionCount))
+func TestInitSectionsWithWrongKeysDoNotDisplaceAValidInitSection(t *testing.T) {
+	initSection := []byte(formatBox("moov", "other"))
+	sendAfterInitSections := func(initSectionCount int) int {
+		return sendInitSectionAfterBodies(t, initSection, slices.Repeat([]int{len(initSection)}, initSectionCount))
 	}
-	capacity := maxWaitingSectionBytes / (requestOverheadBytes + len(section))
-	if status := sendAfterSections(capacity); status != http.StatusNoContent {
+	capacity := maxWaitingInitSectionBytes / (requestOverheadBytes + len(initSection))
+	if status := sendAfterInitSections(capacity); status != http.StatusNoContent {
 		t.Errorf("status of init.mp4 after %d sections = %d, expected 204", capacity, status)
 	}
-	status := sendAfterSections(capacity + maxKeyWaiterCount)
+	status := sendAfterInitSections(capacity + maxKeyWaiterCount)
 	if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
 		t.Fatalf("status of init.mp4 after %d sections = %d, expected 204 or 503", capacity+maxKeyWaiterCount, status)
 	}

@@ -17,34 +17,34 @@ import (
 )
 
 const (
-	maxSectionCount = 16
-	maxSectionBytes = 2 * media.MaxInitializationBytes
+	maxInitSectionCount = 16
+	maxInitSectionBytes = 2 * media.MaxInitializationBytes
 )
 
-var errSectionMissing = errors.New("the initialization section has not arrived")
+var errInitSectionMissing = errors.New("the initialization section has not arrived")
 
 func newVariantProblem(fileName string) error {
 	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number (no -strftime), "+
 		"or a distinct variant name other than index and no -hls_playlist_type vod", fileName)
 }
 
-func countSectionBytes(record metadata.EncoderRecord) (byteCount int) {
-	for _, section := range record.Sections {
-		byteCount += len(section)
+func countInitSectionBytes(record metadata.EncoderRecord) (byteCount int) {
+	for _, initSection := range record.InitSections {
+		byteCount += len(initSection)
 	}
 	return byteCount
 }
 
-// storeSection adds the initialization section with fileName to the run's record. It retries until ctx ends, also across a restore of etcd.
-func (r *run) storeSection(ctx context.Context, fileName string, section []byte) error {
+// storeInitSection adds the initialization section with fileName to the run's record. It retries until ctx ends, also across a restore of etcd.
+func (r *run) storeInitSection(ctx context.Context, fileName string, initSection []byte) error {
 	for {
 		if record := r.getRecord(); record.Refusal != "" {
 			return r.newRefusal(record.Refusal)
-		} else if bytes.Equal(record.GetSection(fileName), section) { // -hls_fmp4_init_resend repeats the section with each file.
+		} else if bytes.Equal(record.GetInitSection(fileName), initSection) { // -hls_fmp4_init_resend repeats the section with each file.
 			return nil
 		}
 		attempt, cancel := context.WithTimeout(ctx, arrivalTimeout)
-		err := r.updateInTurn(attempt, func(record *metadata.EncoderRecord) error { return addSection(record, fileName, section) })
+		err := r.updateInTurn(attempt, func(record *metadata.EncoderRecord) error { return addInitSection(record, fileName, initSection) })
 		cancel()
 		if delay, isTransient := getRetryDelay(err); err != nil && (!isTransient || !timing.SleepFor(ctx, delay)) {
 			return err
@@ -55,26 +55,26 @@ func (r *run) storeSection(ctx context.Context, fileName string, section []byte)
 	}
 }
 
-func addSection(record *metadata.EncoderRecord, fileName string, section []byte) error {
-	switch known := record.GetSection(fileName); {
-	case bytes.Equal(known, section):
+func addInitSection(record *metadata.EncoderRecord, fileName string, initSection []byte) error {
+	switch known := record.GetInitSection(fileName); {
+	case bytes.Equal(known, initSection):
 	case known != nil:
 		record.Refusal = describeReuse(fileName)
-	case len(record.Sections) >= maxSectionCount || countSectionBytes(*record)+len(section) > maxSectionBytes:
-		return api.NewInvalidRequest("file %.60q exceeds the limit of %d initialization sections with %d bytes in all", fileName, maxSectionCount, maxSectionBytes)
-	case record.Sections == nil:
-		record.Sections = map[string][]byte{fileName: section}
+	case len(record.InitSections) >= maxInitSectionCount || countInitSectionBytes(*record)+len(initSection) > maxInitSectionBytes:
+		return api.NewInvalidRequest("file %.60q exceeds the limit of %d initialization sections with %d bytes in all", fileName, maxInitSectionCount, maxInitSectionBytes)
+	case record.InitSections == nil:
+		record.InitSections = map[string][]byte{fileName: initSection}
 	default:
-		record.Sections[fileName] = section
+		record.InitSections[fileName] = initSection
 	}
 	return nil
 }
 
 // admitFile checks that f belongs to the variant of the run, which the run's first file selects. It returns the section that f lacks, if any.
-func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error) {
+func (r *run) admitFile(ctx context.Context, f *file) (initSection []byte, err error) {
 	record := r.getRecord()
 	// A run that continues at this server needs no read. Before the first file, the swap is the read.
-	if f.predecessor == nil && (!f.isFirst || f.hasMissedSection) {
+	if f.predecessor == nil && (!f.isFirst || f.hasMissedInitSection) {
 		r.refreshRecord(ctx)
 		record = r.getRecord()
 	}
@@ -84,7 +84,7 @@ func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error
 	}
 	if record.Variant.FilePattern == "" && record.Refusal == "" && !record.HasRenditions() {
 		err := r.updateRecord(ctx, func(record *metadata.EncoderRecord) error { return selectVariant(record, f) })
-		if f.hasMissedSection = errors.Is(err, errSectionMissing); err != nil {
+		if f.hasMissedInitSection = errors.Is(err, errInitSectionMissing); err != nil {
 			return nil, err
 		}
 		record = r.getRecord()
@@ -102,29 +102,29 @@ func (r *run) admitFile(ctx context.Context, f *file) (section []byte, err error
 		return nil, newVariantProblem(f.name)
 	case f.index < record.MinIndex:
 		return nil, api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d of run %d is late, expected at least file %d", f.index, r.name, record.MinIndex)
-	case !f.needsSection():
+	case !f.needsInitSection():
 		return nil, nil
-	case record.GetSection(variant.Section) == nil:
-		return nil, errSectionMissing
+	case record.GetInitSection(variant.InitSection) == nil:
+		return nil, errInitSectionMissing
 	}
-	return record.GetSection(record.Variant.Section), nil
+	return record.GetInitSection(record.Variant.InitSection), nil
 }
 
 func selectVariant(record *metadata.EncoderRecord, f *file) error {
 	if record.Variant.FilePattern != "" || record.HasRenditions() {
 		return nil
 	}
-	variant, section := metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, []byte(nil)
-	if f.needsSection() {
-		if f.listing.section == "" && len(record.Sections) > 1 {
+	variant, initSection := metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, []byte(nil)
+	if f.needsInitSection() {
+		if f.listing.initSection == "" && len(record.InitSections) > 1 {
 			return newUnlistedProblem(f.name)
 		}
-		variant.Section = cmp.Or(slices.AppendSeq([]string{f.listing.section}, maps.Keys(record.Sections))...)
-		if section = record.GetSection(variant.Section); section == nil {
-			return errSectionMissing
+		variant.InitSection = cmp.Or(slices.AppendSeq([]string{f.listing.initSection}, maps.Keys(record.InitSections))...)
+		if initSection = record.GetInitSection(variant.InitSection); initSection == nil {
+			return errInitSectionMissing
 		}
 	}
-	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(section, f.upload.Body))
+	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(initSection, f.upload.Body))
 	record.Variant = variant
 	return nil
 }
@@ -136,18 +136,18 @@ func (r *run) recoverVariant(ctx context.Context, f *file) {
 	if len(uploads) == 0 || !strings.HasPrefix(uploads[len(uploads)-1].BroadcastID, r.getRunID(f.pattern).GetBroadcastPrefix()) {
 		return
 	}
-	var sections map[string][]byte
-	if f.needsSection() {
+	var initSections map[string][]byte
+	if f.needsInitSection() {
 		newest, err := r.service.options.Ingest.ReadSegment(ctx, r.stream, uploads[len(uploads)-1].Number)
 		if err != nil {
 			return
 		}
-		section, _, _ := media.SplitMP4(newest.Body)
-		sections = map[string][]byte{"": bytes.Clone(section)}
+		initSection, _, _ := media.SplitMP4(newest.Body)
+		initSections = map[string][]byte{"": bytes.Clone(initSection)}
 	}
 	r.updateState(func() {
 		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists() {
-			r.record.Variant, r.record.Sections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, sections
+			r.record.Variant, r.record.InitSections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, initSections
 		}
 	})
 }

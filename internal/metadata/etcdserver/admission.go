@@ -13,7 +13,7 @@ import (
 )
 
 // admitPeer resumes raft's messages with a peer that the start could not check, once that runs and shows no other
-// history. Raft needs no silent peer, so the wait costs no quorum. It passes each conflict to recordResult.
+// history. Raft needs no unresponsive peer, so the wait costs no quorum. It passes each conflict to recordResult.
 func (m *Member) admitPeer(ctx context.Context, peer peerMember, identity *tls.Config, dial DialFunc, recordResult func(error)) {
 	defer m.Server.MendPeer(peer.id)
 	for ok := true; ok; ok = timing.SleepFor(ctx, pollInterval) {

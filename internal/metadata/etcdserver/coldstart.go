@@ -17,13 +17,13 @@ import (
 )
 
 // coldStart is the state of a member that has started with data and has found no running quorum. Nothing then shows that
-// the data is the newest, so the member raises the cold-start floor before it serves a client.
+// the data is the newest, so the member raises the cold-start minimum before it serves a client.
 type coldStart struct {
 	isPending atomic.Bool
-	lock      *semaphore.Weighted // Serializes the writes of the floor.
+	lock      *semaphore.Weighted // Serializes the writes of the minimum number.
 }
 
-// finishColdStart returns nil once the floor is raised. So it does for a full etcd, which refuses every swap, and
+// finishColdStart returns nil once the minimum number is raised. So it does for a full etcd, which refuses every swap, and
 // must serve the command that frees its space.
 func (m *Member) finishColdStart(ctx context.Context) error {
 	if !m.coldStart.isPending.Load() {
@@ -36,7 +36,7 @@ func (m *Member) finishColdStart(ctx context.Context) error {
 	if !m.coldStart.isPending.Load() {
 		return nil
 	}
-	err := store.RaiseColdStartFloor(ctx, m.newLocalKV(), time.Now())
+	err := store.RaiseColdStartMinimum(ctx, m.newLocalKV(), time.Now())
 	if m.coldStart.isPending.Store(err != nil); err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
 		return status.Error(codes.Unavailable, err.Error())
 	}

@@ -10,8 +10,8 @@ import (
 // Generation identifies the contents of etcd from the cluster's creation, or from one restore.
 type Generation struct {
 	ID string `json:"id"`
-	// NumberFloor is above every segment number and epoch of all earlier generations.
-	NumberFloor uint64 `json:"number_floor"`
+	// MinNumber is above every segment number and epoch of all earlier generations.
+	MinNumber uint64 `json:"number_floor"`
 }
 
 // Fence is the value of GenerationKey from a detected loss until a restore. Its ID is new, so it

@@ -12,8 +12,8 @@ import (
 // other process writes, so no later activity can hide the loss of that transaction.
 type Writer struct {
 	ID uint64 `json:"id"`
-	// NumberFloor is that of the writer's generation.
-	NumberFloor uint64 `json:"number_floor,omitempty"`
+	// MinNumber is that of the writer's generation.
+	MinNumber uint64 `json:"number_floor,omitempty"`
 }
 
 func (w Writer) getKey() string { return WriterPrefix + strconv.FormatUint(w.ID, 16) }
@@ -31,7 +31,7 @@ func (c Checkpoint) CompareCommitted() clientv3.Cmp {
 }
 
 func (c Checkpoint) isAfter(other Checkpoint) bool {
-	return cmp.Or(cmp.Compare(c.Writer.NumberFloor, other.Writer.NumberFloor), cmp.Compare(c.Revision, other.Revision)) > 0
+	return cmp.Or(cmp.Compare(c.Writer.MinNumber, other.Writer.MinNumber), cmp.Compare(c.Revision, other.Revision)) > 0
 }
 
 // Position is the newest state of etcd that a node has seen.
@@ -49,8 +49,8 @@ type History struct {
 	Loss error
 	// Fence is the newest known, or zero.
 	Fence Fence
-	// ColdStartFloor is the value of ColdStartKey in a recent transaction.
-	ColdStartFloor uint64
+	// ColdStartMinimum is the value of ColdStartKey in a recent transaction.
+	ColdStartMinimum uint64
 	// IsAdopted is true if the process has started without a position, and taken etcd's.
 	IsAdopted bool
 	// IsDisproved is true if an etcd that had the adopted position was fenced. That position is then no evidence.
@@ -82,7 +82,7 @@ func (h *sharedHistory) advancePosition(revision int64, checkpoint Checkpoint) {
 		}
 		position := &current.Position
 		position.Revision = max(position.Revision, revision)
-		if checkpoint.isAfter(position.Checkpoint) && checkpoint.Writer.NumberFloor >= position.Generation.NumberFloor {
+		if checkpoint.isAfter(position.Checkpoint) && checkpoint.Writer.MinNumber >= position.Generation.MinNumber {
 			position.Checkpoint = checkpoint
 		}
 	})

@@ -64,19 +64,19 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 		return err
 	}
 	stored, storedErr := DecodeRead[leaseExpiry](keys[uptimeKey])
-	floor, floorErr := DecodeRead[uint64](keys[ColdStartKey])
+	minNumber, minNumberErr := DecodeRead[uint64](keys[ColdStartKey])
 	current, err := c.measureUptimeLease(ctx)
 	// An expiry that has moved back shows a wrong clock, whose stored value would hide a later start.
-	if err = errors.Join(storedErr, floorErr, err); err != nil || (current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest)) {
+	if err = errors.Join(storedErr, minNumberErr, err); err != nil || (current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest)) {
 		return err
 	}
-	// If the condition fails, another node has raised the floor since the read.
+	// If the condition fails, another node has raised the minimum number since the read.
 	_, err = c.CommitAtPosition(ctx, WriteAccess, clientv3.OpTxn(keys.CompareUnchanged(),
-		[]clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current)), buildColdStartWrite(floor, time.Now())}, nil))
+		[]clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current)), buildColdStartWrite(minNumber, time.Now())}, nil))
 	return err
 }
 
-// BuildUptimeWrites returns the writes with which a new cluster on an external etcd starts without a cold-start floor.
+// BuildUptimeWrites returns the writes with which a new cluster on an external etcd starts without a cold-start minimum.
 func (c *Conn) BuildUptimeWrites(ctx context.Context) ([]clientv3.Op, error) {
 	if !c.isExternal {
 		return nil, nil

@@ -114,11 +114,11 @@ func (c *Conn) CommitIfContinued(ctx context.Context, position Position, mode Ac
 		return TransactionResult{}, c.recordLoss(fmt.Errorf("etcd at revision %d is fenced or lacks the position %+v of node %q: %w",
 			revision, position, c.nodeID, ErrHistoryLost))
 	}
-	coldStartFloor, err := DecodeRead[uint64](response.Responses[len(operations)-2])
+	coldStartMinimum, err := DecodeRead[uint64](response.Responses[len(operations)-2])
 	if err != nil {
 		return TransactionResult{}, err
 	}
-	c.UpdateHistory(func(known *History) { known.ColdStartFloor = coldStartFloor })
+	c.UpdateHistory(func(known *History) { known.ColdStartMinimum = coldStartMinimum })
 	result := TransactionResult{Responses: response.Responses, Revision: revision, IsRepeated: attemptCount.Load() > 1}
 	if trustedAt := response.answeringSince.Add(FencingDelay); startedAt.Before(trustedAt) {
 		result.recheckAt = trustedAt
@@ -135,7 +135,7 @@ func (c *Conn) CommitIfContinued(ctx context.Context, position Position, mode Ac
 func (c *Conn) GetVerificationTime() time.Time { return *c.verifiedAt.Load() }
 
 func (c *Conn) GetWriter() Writer {
-	return Writer{ID: uint64(c.bootID), NumberFloor: c.GetPosition().Generation.NumberFloor}
+	return Writer{ID: uint64(c.bootID), MinNumber: c.GetPosition().Generation.MinNumber}
 }
 
 // recordLoss makes this node fence etcd, and returns loss.

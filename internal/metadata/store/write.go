@@ -13,7 +13,7 @@ import (
 // A copy of a write can reach etcd at any later time: CallEtcd hedges, TCP retransmits, and a paused
 // member forwards its proposals when it resumes. So every write obeys one rule:
 //
-//	It has a condition that the write itself, and every later write of the same subject, makes false for good.
+//	It has a condition that the write itself, and every later write of the same subject, makes false permanently.
 //
 // "The key is absent" is such a condition only for a key that is never deleted. A deletion must otherwise also
 // modify a key that stays, such as those of commandPrefix and RemovalPrefix, or collectionKey when those are deleted.

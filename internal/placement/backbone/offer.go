@@ -51,13 +51,15 @@ type offerTable struct {
 	expiresAt time.Duration
 }
 
-// isSilent is false for a region that has never sent a page, such as one that is too far for summaries.
-func (t *offerTable) isSilent(now time.Duration) bool { return t.expiresAt != 0 && now >= t.expiresAt }
+// isUnresponsive is false for a region that has never sent a page, such as one that is too far for summaries.
+func (t *offerTable) isUnresponsive(now time.Duration) bool {
+	return t.expiresAt != 0 && now >= t.expiresAt
+}
 
 // findServer returns "" if the stream is not offered. isKnown is false if that page is missing or has expired.
 func (t *offerTable) findServer(now time.Duration, streamHash uint64) (server cluster.NodeID, isKnown bool) {
 	page := t.pages[GetPageIndex(streamHash)]
-	if page == nil || t.isSilent(now) {
+	if page == nil || t.isUnresponsive(now) {
 		return "", false
 	}
 	if position, found := slices.BinarySearch(page.StreamHashes, streamHash); found {

@@ -183,7 +183,7 @@ func (p *Planner) ChooseSources(now time.Duration, moved Copy) []cluster.NodeID 
 			return nil
 		}
 		for _, next := range options {
-			if !next.link.offers.isSilent(now) && compareOptions(next, best) < 0 {
+			if !next.link.offers.isUnresponsive(now) && compareOptions(next, best) < 0 {
 				best = next
 			}
 		}

@@ -38,9 +38,9 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 		for round := 1; ; round++ {
 			f := f.getLatestForwarder()
 			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
-			// A section is also held: the other nodes may be cut off too, and no file is saved without it.
-			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getCutOffTime() > maxForwardRounds*forwardRoundDelay {
-				refusal := api.NewProblem(http.StatusBadGateway, api.ProblemUnavailable, "%v", errCutOff)
+			// A section is also held: the other nodes may be partitioned too, and no file is saved without it.
+			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getPartitionedTime() > maxForwardRounds*forwardRoundDelay {
+				refusal := api.NewProblem(http.StatusBadGateway, api.ProblemUnavailable, "%v", errPartitioned)
 				if api.MayBeInitializationSection(request) {
 					writer.refuseEarly(refusal)
 				} else if round == 1 {

@@ -73,20 +73,20 @@ type Options struct {
 
 // Service is one directory node.
 type Service struct {
-	options           Options
-	pool              *wire.Pool
-	forwarder         *forwarder
-	metrics           *metrics
-	random            *rand.Rand    // Safe for concurrent use.
-	reported          chan struct{} // Closed when the node knows its own region.
-	warm              chan struct{} // Closed when it knows the other regions too.
-	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
-	locations         sync.Map      // Stream name to *cluster.StreamLocation.
-	replicaListQueues sync.Map      // Region to *replicaListQueue.
-	takedowns         sync.Map      // Stream name to its metadata.Takedown.
-	retries           retryLog
-	pauses            pauseDetector
-	cutOffTickCount   atomic.Int64 // Consecutive calls of recordReachability without a server.
+	options              Options
+	pool                 *wire.Pool
+	forwarder            *forwarder
+	metrics              *metrics
+	random               *rand.Rand    // Safe for concurrent use.
+	reported             chan struct{} // Closed when the node knows its own region.
+	warm                 chan struct{} // Closed when it knows the other regions too.
+	summariesReceived    chan struct{} // Closed when it no longer waits for a first summary.
+	locations            sync.Map      // Stream name to *cluster.StreamLocation.
+	replicaListQueues    sync.Map      // Region to *replicaListQueue.
+	takedowns            sync.Map      // Stream name to its metadata.Takedown.
+	retries              retryLog
+	pauses               pauseDetector
+	partitionedTickCount atomic.Int64 // Consecutive calls of recordReachability without a server.
 	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
 	ownHolds, heardHolds, knownHolds *admissionhold.Table
 

@@ -26,11 +26,11 @@ func TestServerLocatesAStreamInEtcdOnceTheHeartbeatsStopDuringItsCall(t *testing
 		server := f.servers["east-server-0"]
 		time.Sleep(time.Second)
 		f.unreachableServer.Store(server.id)
-		silentSince := time.Now()
+		unresponsiveSince := time.Now()
 		time.Sleep(timeouts.PathAllowance) // The join's lookup.
 		const maxDelay = 3 * wire.HeartbeatInterval
-		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || time.Since(silentSince) > maxDelay {
-			t.Errorf("location = %+v, %v after %v of silence, expected epoch 3 within %v", location, err, time.Since(silentSince), maxDelay)
+		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 || time.Since(unresponsiveSince) > maxDelay {
+			t.Errorf("location = %+v, %v after %v of silence, expected epoch 3 within %v", location, err, time.Since(unresponsiveSince), maxDelay)
 		}
 	})
 }

@@ -10,42 +10,42 @@ import (
 	"bitlark.example/bitlark/internal/segment/segmentpb"
 )
 
-// EncodeSegment returns the wire form of record.
-func EncodeSegment(record metadata.SegmentRecord) *Segment {
+// EncodeSegment returns the wire form of header.
+func EncodeSegment(header metadata.EntryHeader) *Segment {
 	message := &Segment{
-		Epoch:              record.Epoch,
-		Number:             record.Number,
-		PreviousNumber:     record.PreviousNumber,
-		Discontinuity:      record.Discontinuity,
-		DiscontinuityCount: record.DiscontinuityCount,
-		DurationNanos:      int64(record.Duration),
-		ContentType:        record.ContentType,
-		Size:               int64(record.Size),
-		Digest:             record.Digest[:],
-		Checksum:           uint32(record.Checksum),
-		BroadcastId:        record.BroadcastID,
-		Index:              record.Index,
-		RequestId:          record.RequestID,
-		Timeline:           segmentpb.EncodeTimeline(record.Timeline),
-		PositionOffset:     record.PositionOffset,
-		EarlierEntryCount:  record.EarlierEntryCount,
-		PartCount:          uint32(record.PartCount),
-		Renditions:         record.Renditions.String(),
-		RenditionIndex:     uint32(record.RenditionIndex),
-		IsGap:              record.IsGap,
-		FollowsGap:         record.FollowsGap,
-		BodyOffset:         int64(record.BodyOffset),
+		Epoch:              header.Epoch,
+		Number:             header.Number,
+		PreviousNumber:     header.PreviousNumber,
+		Discontinuity:      header.Discontinuity,
+		DiscontinuityCount: header.DiscontinuityCount,
+		DurationNanos:      int64(header.Duration),
+		ContentType:        header.ContentType,
+		Size:               int64(header.Size),
+		Digest:             header.Digest[:],
+		Checksum:           uint32(header.Checksum),
+		BroadcastId:        header.BroadcastID,
+		Index:              header.Index,
+		RequestId:          header.RequestID,
+		Timeline:           segmentpb.EncodeTimeline(header.Timeline),
+		PositionOffset:     header.PositionOffset,
+		EarlierEntryCount:  header.EarlierEntryCount,
+		PartCount:          uint32(header.PartCount),
+		Renditions:         header.Renditions.String(),
+		RenditionIndex:     uint32(header.RenditionIndex),
+		IsGap:              header.IsGap,
+		FollowsGap:         header.FollowsGap,
+		BodyOffset:         int64(header.BodyOffset),
 	}
-	if record.Multiplex != nil {
-		encodeMultiplex(*record.Multiplex, message)
+	if header.Multiplex != nil {
+		encodeMultiplex(*header.Multiplex, message)
 	}
-	for _, part := range record.Parts {
+	for _, part := range header.Parts {
 		message.Parts = append(message.Parts, &Part{
 			Index: uint32(part.Index), DurationNanos: int64(part.Duration), Size: int64(part.Size), Digest: part.Digest[:],
 			IsIndependent: part.IsIndependent, IsLast: part.IsLast, RequestId: part.RequestID,
 		})
 	}
-	if open := record.Open; open != nil {
+	if open := header.Open; open != nil {
 		message.Open = &OpenSegment{
 			Sha256State: open.Hash.SHA256, CrcState: open.Hash.CRC, PreviousSize: int64(open.PreviousSize), PreviousDurationNanos: int64(open.PreviousDuration),
 		}
@@ -54,8 +54,8 @@ func EncodeSegment(record metadata.SegmentRecord) *Segment {
 }
 
 // DecodeSegment is the inverse of EncodeSegment. A nil message gives a record with Number 0.
-func DecodeSegment(message *Segment) metadata.SegmentRecord {
-	record := metadata.SegmentRecord{
+func DecodeSegment(message *Segment) metadata.EntryHeader {
+	header := metadata.EntryHeader{
 		Info: segment.Info{
 			Number:             message.GetNumber(),
 			PreviousNumber:     message.GetPreviousNumber(),
@@ -79,24 +79,24 @@ func DecodeSegment(message *Segment) metadata.SegmentRecord {
 		BodyOffset:        int(message.GetBodyOffset()),
 		Multiplex:         decodeMultiplex(message),
 	}
-	record.Renditions, _ = segment.ParseRenditions(message.GetRenditions()) // The owner has validated the list.
-	record.RenditionIndex = int(message.GetRenditionIndex())
+	header.Renditions, _ = segment.ParseRenditions(message.GetRenditions()) // The owner has validated the list.
+	header.RenditionIndex = int(message.GetRenditionIndex())
 	for _, part := range message.GetParts() {
 		info := segment.PartInfo{
 			Index: int(part.Index), Duration: time.Duration(part.DurationNanos), Size: int(part.Size),
 			IsIndependent: part.IsIndependent, IsLast: part.IsLast,
 		}
 		copy(info.Digest[:], part.Digest)
-		record.Parts = append(record.Parts, metadata.PartRecord{PartInfo: info, RequestID: part.RequestId})
+		header.Parts = append(header.Parts, metadata.PartRecord{PartInfo: info, RequestID: part.RequestId})
 	}
 	if open := message.GetOpen(); open != nil {
-		record.Open = &metadata.OpenSegment{
+		header.Open = &metadata.OpenSegment{
 			Hash:         segment.HashState{SHA256: open.Sha256State, CRC: open.CrcState},
 			PreviousSize: int(open.PreviousSize), PreviousDuration: time.Duration(open.PreviousDurationNanos),
 		}
 	}
-	copy(record.Digest[:], message.GetDigest())
-	return record
+	copy(header.Digest[:], message.GetDigest())
+	return header
 }
 
 func encodeMultiplex(multiplex metadata.Multiplex, message *Segment) {
@@ -132,12 +132,12 @@ func decodeMultiplex(message *Segment) *metadata.Multiplex {
 
 // EncodeCheckpoint returns the stored form of checkpoint.
 func EncodeCheckpoint(checkpoint metadata.Checkpoint) *Checkpoint {
-	return &Checkpoint{WriterId: checkpoint.Writer.ID, NumberFloor: checkpoint.Writer.NumberFloor, Revision: checkpoint.Revision}
+	return &Checkpoint{WriterId: checkpoint.Writer.ID, MinNumber: checkpoint.Writer.MinNumber, Revision: checkpoint.Revision}
 }
 
 // DecodeCheckpoint is the inverse of EncodeCheckpoint. A nil message gives the zero Checkpoint.
 func DecodeCheckpoint(message *Checkpoint) metadata.Checkpoint {
-	return metadata.Checkpoint{Writer: metadata.Writer{ID: message.GetWriterId(), NumberFloor: message.GetNumberFloor()}, Revision: message.GetRevision()}
+	return metadata.Checkpoint{Writer: metadata.Writer{ID: message.GetWriterId(), MinNumber: message.GetMinNumber()}, Revision: message.GetRevision()}
 }
 
 // EncodeRoute returns the servers that record names.
@@ -172,12 +172,12 @@ func DecodeProblem(message *Problem) *api.Problem {
 }
 
 // ListEntries returns the entries whose bodies r.Body joins, ascending. It is empty unless r has READ_STATUS_STORED.
-func (r *ReadResponse) ListEntries() (records []metadata.SegmentRecord) {
+func (r *ReadResponse) ListEntries() (headers []metadata.EntryHeader) {
 	for _, earlier := range r.GetEarlierEntries() {
-		records = append(records, DecodeSegment(earlier))
+		headers = append(headers, DecodeSegment(earlier))
 	}
 	if r.GetSegment() != nil {
-		records = append(records, DecodeSegment(r.Segment))
+		headers = append(headers, DecodeSegment(r.Segment))
 	}
-	return records
+	return headers
 }

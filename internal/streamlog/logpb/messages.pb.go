@@ -77,7 +77,7 @@ func (EpochState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{0}
 }
 
-// Segment is metadata.SegmentRecord: one entry of a stream's log. Its body travels as the payload of the message.
+// Segment is metadata.EntryHeader: one entry of a stream's log. Its body travels as the payload of the message.
 type Segment struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -679,7 +679,7 @@ func (x *StoredSegment) GetHolderEpoch() uint64 {
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	NumberFloor   uint64                 `protobuf:"varint,2,opt,name=number_floor,json=numberFloor,proto3" json:"number_floor,omitempty"`
+	MinNumber     uint64                 `protobuf:"varint,2,opt,name=min_number,json=minNumber,proto3" json:"min_number,omitempty"`
 	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -722,9 +722,9 @@ func (x *Checkpoint) GetWriterId() uint64 {
 	return 0
 }
 
-func (x *Checkpoint) GetNumberFloor() uint64 {
+func (x *Checkpoint) GetMinNumber() uint64 {
 	if x != nil {
-		return x.NumberFloor
+		return x.MinNumber
 	}
 	return 0
 }
@@ -757,8 +757,8 @@ type Message struct {
 	//	*Message_Fetched
 	//	*Message_Assignment
 	//	*Message_AssignmentQuery
-	//	*Message_JumpVoteRequest
-	//	*Message_JumpVote
+	//	*Message_ForcedFailoverVoteRequest
+	//	*Message_ForcedFailoverVote
 	//	*Message_CopyOffer
 	//	*Message_CopyAccept
 	//	*Message_LeaseRequest
@@ -940,19 +940,19 @@ func (x *Message) GetAssignmentQuery() *AssignmentQuery {
 	return nil
 }
 
-func (x *Message) GetJumpVoteRequest() *JumpVoteRequest {
+func (x *Message) GetForcedFailoverVoteRequest() *ForcedFailoverVoteRequest {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_JumpVoteRequest); ok {
-			return x.JumpVoteRequest
+		if x, ok := x.Kind.(*Message_ForcedFailoverVoteRequest); ok {
+			return x.ForcedFailoverVoteRequest
 		}
 	}
 	return nil
 }
 
-func (x *Message) GetJumpVote() *JumpVote {
+func (x *Message) GetForcedFailoverVote() *ForcedFailoverVote {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_JumpVote); ok {
-			return x.JumpVote
+		if x, ok := x.Kind.(*Message_ForcedFailoverVote); ok {
+			return x.ForcedFailoverVote
 		}
 	}
 	return nil
@@ -1061,12 +1061,12 @@ type Message_AssignmentQuery struct {
 	AssignmentQuery *AssignmentQuery `protobuf:"bytes,16,opt,name=assignment_query,json=assignmentQuery,proto3,oneof"`
 }
 
-type Message_JumpVoteRequest struct {
-	JumpVoteRequest *JumpVoteRequest `protobuf:"bytes,17,opt,name=jump_vote_request,json=jumpVoteRequest,proto3,oneof"`
+type Message_ForcedFailoverVoteRequest struct {
+	ForcedFailoverVoteRequest *ForcedFailoverVoteRequest `protobuf:"bytes,17,opt,name=forcedFailover_vote_request,json=forcedFailoverVoteRequest,proto3,oneof"`
 }
 
-type Message_JumpVote struct {
-	JumpVote *JumpVote `protobuf:"bytes,18,opt,name=jump_vote,json=jumpVote,proto3,oneof"`
+type Message_ForcedFailoverVote struct {
+	ForcedFailoverVote *ForcedFailoverVote `protobuf:"bytes,18,opt,name=forcedFailover_vote,json=forcedFailoverVote,proto3,oneof"`
 }
 
 type Message_CopyOffer struct {
@@ -1113,9 +1113,9 @@ func (*Message_Assignment) isMessage_Kind() {}
 
 func (*Message_AssignmentQuery) isMessage_Kind() {}
 
-func (*Message_JumpVoteRequest) isMessage_Kind() {}
+func (*Message_ForcedFailoverVoteRequest) isMessage_Kind() {}
 
-func (*Message_JumpVote) isMessage_Kind() {}
+func (*Message_ForcedFailoverVote) isMessage_Kind() {}
 
 func (*Message_CopyOffer) isMessage_Kind() {}
 
@@ -1328,7 +1328,7 @@ type PairVote struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// True if the sender has sent no JumpVote for the epoch, and will send none for 10 s.
+	// True if the sender has sent no ForcedFailoverVote for the epoch, and will send none for 10 s.
 	Granted       bool `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1385,8 +1385,8 @@ func (x *PairVote) GetGranted() bool {
 	return false
 }
 
-// JumpVoteRequest makes a voter refuse every further PairVote of an epoch.
-type JumpVoteRequest struct {
+// ForcedFailoverVoteRequest makes a voter refuse every further PairVote of an epoch.
+type ForcedFailoverVoteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of the record which names the receiver. A later one may name a later process of the same server.
@@ -1395,20 +1395,20 @@ type JumpVoteRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JumpVoteRequest) Reset() {
-	*x = JumpVoteRequest{}
+func (x *ForcedFailoverVoteRequest) Reset() {
+	*x = ForcedFailoverVoteRequest{}
 	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JumpVoteRequest) String() string {
+func (x *ForcedFailoverVoteRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JumpVoteRequest) ProtoMessage() {}
+func (*ForcedFailoverVoteRequest) ProtoMessage() {}
 
-func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
+func (x *ForcedFailoverVoteRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1420,27 +1420,27 @@ func (x *JumpVoteRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JumpVoteRequest.ProtoReflect.Descriptor instead.
-func (*JumpVoteRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForcedFailoverVoteRequest.ProtoReflect.Descriptor instead.
+func (*ForcedFailoverVoteRequest) Descriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *JumpVoteRequest) GetEpoch() uint64 {
+func (x *ForcedFailoverVoteRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *JumpVoteRequest) GetRevision() int64 {
+func (x *ForcedFailoverVoteRequest) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-// JumpVote answers a JumpVoteRequest once every PairVote that the sender has granted has expired.
-type JumpVote struct {
+// ForcedFailoverVote answers a ForcedFailoverVoteRequest once every PairVote that the sender has granted has expired.
+type ForcedFailoverVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the request.
 	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -1450,20 +1450,20 @@ type JumpVote struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JumpVote) Reset() {
-	*x = JumpVote{}
+func (x *ForcedFailoverVote) Reset() {
+	*x = ForcedFailoverVote{}
 	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JumpVote) String() string {
+func (x *ForcedFailoverVote) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JumpVote) ProtoMessage() {}
+func (*ForcedFailoverVote) ProtoMessage() {}
 
-func (x *JumpVote) ProtoReflect() protoreflect.Message {
+func (x *ForcedFailoverVote) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_streamlog_logpb_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1475,19 +1475,19 @@ func (x *JumpVote) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JumpVote.ProtoReflect.Descriptor instead.
-func (*JumpVote) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForcedFailoverVote.ProtoReflect.Descriptor instead.
+func (*ForcedFailoverVote) Descriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *JumpVote) GetRevision() int64 {
+func (x *ForcedFailoverVote) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *JumpVote) GetBootId() uint64 {
+func (x *ForcedFailoverVote) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
@@ -1501,7 +1501,7 @@ type StreamStatus struct {
 	State          EpochState             `protobuf:"varint,3,opt,name=state,proto3,enum=bitlark.ingest.EpochState" json:"state,omitempty"`
 	SavedPosition  uint64                 `protobuf:"varint,4,opt,name=saved_position,json=savedPosition,proto3" json:"saved_position,omitempty"`
 	ExpiredThrough uint64                 `protobuf:"varint,5,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	// True if the sender excludes a jump, by its lease or by votes.
+	// True if the sender excludes a forced failover, by its lease or by votes.
 	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
 	// True if the sender is the owner, needs a new epoch, and may have lost its lease.
 	NeedsSuccessor bool `protobuf:"varint,7,opt,name=needs_successor,json=needsSuccessor,proto3" json:"needs_successor,omitempty"`
@@ -2010,7 +2010,7 @@ type TailQuery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	HolderBootId uint64                 `protobuf:"fixed64,2,opt,name=holder_boot_id,json=holderBootId,proto3" json:"holder_boot_id,omitempty"`
-	// True if a jump has closed the epoch.
+	// True if a forced failover has closed the epoch.
 	Closed bool `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The sender stores this entry of the epoch. The report omits the body of an entry up to it.
 	StoredPosition uint64 `protobuf:"varint,4,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
@@ -2815,12 +2815,14 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.bitlark.ingest.CheckpointR\n" +
 	"checkpoint\x12!\n" +
-	"\fholder_epoch\x18\x04 \x01(\x04R\vholderEpoch\"h\n" +
+	"\fholder_epoch\x18\x04 \x01(\x04R\vholderEpoch\"d\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
-	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12!\n" +
-	"\fnumber_floor\x18\x02 \x01(\x04R\vnumberFloor\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xe0\t\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
+	"\n" +
+	"min_number\x18\x02 \x01(\x04R\tminNumber\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\x9c\n" +
+	"\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
 	"\x04ping\x18\x02 \x01(\v2\x14.bitlark.ingest.PingH\x00R\x04ping\x12*\n" +
@@ -2842,9 +2844,9 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x0f \x01(\v2\x1a.bitlark.ingest.AssignmentH\x00R\n" +
 	"assignment\x12L\n" +
-	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12M\n" +
-	"\x11jump_vote_request\x18\x11 \x01(\v2\x1f.bitlark.ingest.JumpVoteRequestH\x00R\x0fjumpVoteRequest\x127\n" +
-	"\tjump_vote\x18\x12 \x01(\v2\x18.bitlark.ingest.JumpVoteH\x00R\bjumpVote\x12:\n" +
+	"\x10assignment_query\x18\x10 \x01(\v2\x1f.bitlark.ingest.AssignmentQueryH\x00R\x0fassignmentQuery\x12k\n" +
+	"\x1bforcedFailover_vote_request\x18\x11 \x01(\v2).bitlark.ingest.ForcedFailoverVoteRequestH\x00R\x19forcedFailoverVoteRequest\x12U\n" +
+	"\x13forcedFailover_vote\x18\x12 \x01(\v2\".bitlark.ingest.ForcedFailoverVoteH\x00R\x12forcedFailoverVote\x12:\n" +
 	"\n" +
 	"copy_offer\x18( \x01(\v2\x19.bitlark.ingest.CopyOfferH\x00R\tcopyOffer\x12=\n" +
 	"\vcopy_accept\x18) \x01(\v2\x1a.bitlark.ingest.CopyAcceptH\x00R\n" +
@@ -2873,11 +2875,11 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\bPairVote\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\agranted\x18\x03 \x01(\bR\agranted\"C\n" +
-	"\x0fJumpVoteRequest\x12\x14\n" +
+	"\agranted\x18\x03 \x01(\bR\agranted\"M\n" +
+	"\x19ForcedFailoverVoteRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
-	"\bJumpVote\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"I\n" +
+	"\x12ForcedFailoverVote\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe2\x03\n" +
 	"\fStreamStatus\x12\x16\n" +
@@ -3005,41 +3007,41 @@ func file_internal_streamlog_logpb_messages_proto_rawDescGZIP() []byte {
 var file_internal_streamlog_logpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
-	(EpochState)(0),            // 0: bitlark.ingest.EpochState
-	(*Segment)(nil),            // 1: bitlark.ingest.Segment
-	(*PendingNumber)(nil),      // 2: bitlark.ingest.PendingNumber
-	(*Part)(nil),               // 3: bitlark.ingest.Part
-	(*OpenSegment)(nil),        // 4: bitlark.ingest.OpenSegment
-	(*StoredSegment)(nil),      // 5: bitlark.ingest.StoredSegment
-	(*Checkpoint)(nil),         // 6: bitlark.ingest.Checkpoint
-	(*Message)(nil),            // 7: bitlark.ingest.Message
-	(*Ping)(nil),               // 8: bitlark.ingest.Ping
-	(*StreamEpoch)(nil),        // 9: bitlark.ingest.StreamEpoch
-	(*Pong)(nil),               // 10: bitlark.ingest.Pong
-	(*PairVote)(nil),           // 11: bitlark.ingest.PairVote
-	(*JumpVoteRequest)(nil),    // 12: bitlark.ingest.JumpVoteRequest
-	(*JumpVote)(nil),           // 13: bitlark.ingest.JumpVote
-	(*StreamStatus)(nil),       // 14: bitlark.ingest.StreamStatus
-	(*Append)(nil),             // 15: bitlark.ingest.Append
-	(*AppendAck)(nil),          // 16: bitlark.ingest.AppendAck
-	(*Retain)(nil),             // 17: bitlark.ingest.Retain
-	(*Prepare)(nil),            // 18: bitlark.ingest.Prepare
-	(*Prepared)(nil),           // 19: bitlark.ingest.Prepared
-	(*Activate)(nil),           // 20: bitlark.ingest.Activate
-	(*TailQuery)(nil),          // 21: bitlark.ingest.TailQuery
-	(*TailReport)(nil),         // 22: bitlark.ingest.TailReport
-	(*Assignment)(nil),         // 23: bitlark.ingest.Assignment
-	(*AssignmentQuery)(nil),    // 24: bitlark.ingest.AssignmentQuery
-	(*Fetch)(nil),              // 25: bitlark.ingest.Fetch
-	(*CopyOffer)(nil),          // 26: bitlark.ingest.CopyOffer
-	(*EntryRun)(nil),           // 27: bitlark.ingest.EntryRun
-	(*CopyAccept)(nil),         // 28: bitlark.ingest.CopyAccept
-	(*Fetched)(nil),            // 29: bitlark.ingest.Fetched
-	(*LeaseRequest)(nil),       // 30: bitlark.ingest.LeaseRequest
-	(*LeaseAnswer)(nil),        // 31: bitlark.ingest.LeaseAnswer
-	nil,                        // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*segmentpb.Timeline)(nil), // 33: bitlark.segment.Timeline
-	(*accesspb.Policy)(nil),    // 34: bitlark.access.Policy
+	(EpochState)(0),                   // 0: bitlark.ingest.EpochState
+	(*Segment)(nil),                   // 1: bitlark.ingest.Segment
+	(*PendingNumber)(nil),             // 2: bitlark.ingest.PendingNumber
+	(*Part)(nil),                      // 3: bitlark.ingest.Part
+	(*OpenSegment)(nil),               // 4: bitlark.ingest.OpenSegment
+	(*StoredSegment)(nil),             // 5: bitlark.ingest.StoredSegment
+	(*Checkpoint)(nil),                // 6: bitlark.ingest.Checkpoint
+	(*Message)(nil),                   // 7: bitlark.ingest.Message
+	(*Ping)(nil),                      // 8: bitlark.ingest.Ping
+	(*StreamEpoch)(nil),               // 9: bitlark.ingest.StreamEpoch
+	(*Pong)(nil),                      // 10: bitlark.ingest.Pong
+	(*PairVote)(nil),                  // 11: bitlark.ingest.PairVote
+	(*ForcedFailoverVoteRequest)(nil), // 12: bitlark.ingest.ForcedFailoverVoteRequest
+	(*ForcedFailoverVote)(nil),        // 13: bitlark.ingest.ForcedFailoverVote
+	(*StreamStatus)(nil),              // 14: bitlark.ingest.StreamStatus
+	(*Append)(nil),                    // 15: bitlark.ingest.Append
+	(*AppendAck)(nil),                 // 16: bitlark.ingest.AppendAck
+	(*Retain)(nil),                    // 17: bitlark.ingest.Retain
+	(*Prepare)(nil),                   // 18: bitlark.ingest.Prepare
+	(*Prepared)(nil),                  // 19: bitlark.ingest.Prepared
+	(*Activate)(nil),                  // 20: bitlark.ingest.Activate
+	(*TailQuery)(nil),                 // 21: bitlark.ingest.TailQuery
+	(*TailReport)(nil),                // 22: bitlark.ingest.TailReport
+	(*Assignment)(nil),                // 23: bitlark.ingest.Assignment
+	(*AssignmentQuery)(nil),           // 24: bitlark.ingest.AssignmentQuery
+	(*Fetch)(nil),                     // 25: bitlark.ingest.Fetch
+	(*CopyOffer)(nil),                 // 26: bitlark.ingest.CopyOffer
+	(*EntryRun)(nil),                  // 27: bitlark.ingest.EntryRun
+	(*CopyAccept)(nil),                // 28: bitlark.ingest.CopyAccept
+	(*Fetched)(nil),                   // 29: bitlark.ingest.Fetched
+	(*LeaseRequest)(nil),              // 30: bitlark.ingest.LeaseRequest
+	(*LeaseAnswer)(nil),               // 31: bitlark.ingest.LeaseAnswer
+	nil,                               // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil),        // 33: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),           // 34: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
 	33, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
@@ -3063,8 +3065,8 @@ var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
 	29, // 18: bitlark.ingest.Message.fetched:type_name -> bitlark.ingest.Fetched
 	23, // 19: bitlark.ingest.Message.assignment:type_name -> bitlark.ingest.Assignment
 	24, // 20: bitlark.ingest.Message.assignment_query:type_name -> bitlark.ingest.AssignmentQuery
-	12, // 21: bitlark.ingest.Message.jump_vote_request:type_name -> bitlark.ingest.JumpVoteRequest
-	13, // 22: bitlark.ingest.Message.jump_vote:type_name -> bitlark.ingest.JumpVote
+	12, // 21: bitlark.ingest.Message.forcedFailover_vote_request:type_name -> bitlark.ingest.ForcedFailoverVoteRequest
+	13, // 22: bitlark.ingest.Message.forcedFailover_vote:type_name -> bitlark.ingest.ForcedFailoverVote
 	26, // 23: bitlark.ingest.Message.copy_offer:type_name -> bitlark.ingest.CopyOffer
 	28, // 24: bitlark.ingest.Message.copy_accept:type_name -> bitlark.ingest.CopyAccept
 	30, // 25: bitlark.ingest.Message.lease_request:type_name -> bitlark.ingest.LeaseRequest
@@ -3110,8 +3112,8 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 		(*Message_Fetched)(nil),
 		(*Message_Assignment)(nil),
 		(*Message_AssignmentQuery)(nil),
-		(*Message_JumpVoteRequest)(nil),
-		(*Message_JumpVote)(nil),
+		(*Message_ForcedFailoverVoteRequest)(nil),
+		(*Message_ForcedFailoverVote)(nil),
 		(*Message_CopyOffer)(nil),
 		(*Message_CopyAccept)(nil),
 		(*Message_LeaseRequest)(nil),

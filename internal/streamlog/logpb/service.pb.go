@@ -753,7 +753,7 @@ type DescribeResponse struct {
 	IsHolder bool `protobuf:"varint,21,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	// Message.disk_fault of the stream's holders and candidates, by server ID.
 	DiskFaults map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// True if former holders may return with segments from before a jump, which missing_count omits.
+	// True if former holders may return with segments from before a forced failover, which missing_count omits.
 	HasUnresolvedRange bool `protobuf:"varint,61,opt,name=has_unresolved_range,json=hasUnresolvedRange,proto3" json:"has_unresolved_range,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -9,8 +9,8 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
-// A server that resumes from a pause reads a repeated Prepare, and then the Activate of an epoch that a jump has closed.
-func TestLateActivationStartsNoSaveAfterAJump(t *testing.T) {
+// A server that resumes from a pause reads a repeated Prepare, and then the Activate of an epoch that a forced failover has closed.
+func TestLateActivationStartsNoSaveAfterAForcedFailover(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	coordinator, resumed := sim.listHolders()[0], sim.listOtherServers(sim.listHolders()...)[0]
 	closed := sim.record
@@ -25,7 +25,7 @@ func TestLateActivationStartsNoSaveAfterAJump(t *testing.T) {
 	}
 	sendPrepare()
 	prepared := resumed.lastPrepared
-	sim.jumpedOwners[closed.Epoch], resumed.pausedUntil = closed.Owner, sim.now.Add(15*time.Second)
+	sim.forcedOwners[closed.Epoch], resumed.pausedUntil = closed.Owner, sim.now.Add(15*time.Second)
 	sim.runFor(15*time.Second - time.Millisecond)
 	resumed.renewLease()
 	resumed.node.HandleMessage(sim.now, coordinator.member.ID, &logpb.Message{Stream: streamName}, nil)

@@ -53,7 +53,7 @@ func (b *broadcastActivity) getOverdueMark() overdueMark {
 	if mark := b.stallMark; mark.epoch == s.record.Epoch && mark.position == s.tail.GetPosition() && !b.lastUploadAt.After(mark.idleSince) {
 		return mark
 	}
-	idleSince, workedUntil := b.getTimeoutAt().Add(-broadcastTimeout), timing.GetEarlier(s.detector.silentSince, s.node.now)
+	idleSince, workedUntil := b.getTimeoutAt().Add(-broadcastTimeout), timing.GetEarlier(s.detector.unresponsiveSince, s.node.now)
 	if s.coordinator.transition != nil {
 		workedUntil = timing.GetEarlier(workedUntil, s.coordinator.transition.startedAt)
 	}
@@ -91,14 +91,14 @@ func (n *Node) encodeWallTime(instant time.Time) int64 {
 }
 
 // findOverdueSince returns since when the broadcast is known to be overdue at the end of the epoch, or the zero time.
-// The record's mark counts only in a jump without a witness. That jump ends the broadcast anyway, so an outdated mark
+// The record's mark counts only in a forced failover without an unreported holder. That forced failover ends the broadcast anyway, so an outdated mark
 // or a wrong clock can only shorten the time for which viewers await the next one.
 func (b *broadcastActivity) findOverdueSince(reason Reason) time.Time {
 	s := b.stream
 	switch recovery := s.recoverer.recovery; {
 	case recovery == nil:
 		return b.getOverdueMark().idleSince
-	case reason == ReasonJump && s.record.OverdueSinceNanos != 0 && !recovery.hasReportWithEntries():
+	case reason == ReasonForcedFailover && s.record.OverdueSinceNanos != 0 && !recovery.hasReportWithEntries():
 		return time.Unix(0, s.record.OverdueSinceNanos)
 	default:
 		return recovery.getIdleSince()
@@ -110,7 +110,7 @@ func (r *recovery) hasReportWithEntries() bool {
 }
 
 // getIdleTime returns the IdleTime for the successor of the epoch, whose last segment is tail.
-func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.SegmentRecord) (idleTime time.Duration) {
+func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.EntryHeader) (idleTime time.Duration) {
 	s := b.stream
 	idleSince := b.findOverdueSince(reason)
 	switch {
@@ -123,7 +123,7 @@ func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.SegmentReco
 	default:
 		idleUntil := s.coordinator.transition.startedAt
 		if reason == ReasonFailover {
-			if idleUntil = timing.GetEarlier(s.detector.silentSince, timing.GetEarlier(idleUntil, b.getTimeoutAt())); s.role == roleBackup {
+			if idleUntil = timing.GetEarlier(s.detector.unresponsiveSince, timing.GetEarlier(idleUntil, b.getTimeoutAt())); s.role == roleBackup {
 				idleUntil = idleUntil.Add(-publisherFailoverTime)
 			}
 		}
@@ -157,13 +157,13 @@ func (r *recovery) getIdleSince() (idleSince time.Time) {
 	return idleSince
 }
 
-// adoptWitnessIdleTime shortens the timeout that a jump has restarted, unless a broadcast has followed that of interrupted.
-func (b *broadcastActivity) adoptWitnessIdleTime(interrupted metadata.EpochRange, report *tailReport) {
+// adoptReportedIdleTime shortens the timeout that a forced failover has restarted, unless a broadcast has followed that of interrupted.
+func (b *broadcastActivity) adoptReportedIdleTime(interrupted metadata.EpochRange, report *tailReport) {
 	s := b.stream
 	if report.hasEntries && !report.idleSince.IsZero() && isLastBroadcast(s.record, interrupted.BroadcastID) {
 		tail := s.tail
 		if report.newest != nil {
-			tail = report.newest.SegmentRecord
+			tail = report.newest.EntryHeader
 		}
 		b.inheritedTimeoutAt = timing.GetEarlier(b.getTimeoutAt(), s.node.getOverdueTimeoutAt(report.idleSince, tail.Duration))
 	}
@@ -172,7 +172,7 @@ func (b *broadcastActivity) adoptWitnessIdleTime(interrupted metadata.EpochRange
 // discountIdleStall must precede any other effect of a stall of this process that has just ended.
 func (b *broadcastActivity) discountIdleStall(stall time.Duration) {
 	s := b.stream
-	mark := b.getOverdueMark() // silentSince is from before the stall.
+	mark := b.getOverdueMark() // unresponsiveSince is from before the stall.
 	b.idleSince = timing.GetLater(b.idleSince, timing.GetEarlier(b.idleSince.Add(stall), s.node.now))
 	if !b.inheritedTimeoutAt.IsZero() {
 		b.inheritedTimeoutAt = b.inheritedTimeoutAt.Add(stall)

@@ -11,7 +11,7 @@ import (
 
 // unsavedEntry is an entry that is not known to be durable on two servers.
 type unsavedEntry struct {
-	metadata.SegmentRecord
+	metadata.EntryHeader
 	body []byte
 	// replicating is true once the owner has sent the segment to the backup. From then on it may
 	// be exposed at any time, so a takeover must keep it.
@@ -47,10 +47,10 @@ type appender struct {
 	published [segment.MaxRenditionCount]publishedRendition
 	// earlyAppend overtook the activation of its epoch.
 	earlyAppend *unsavedEntry
-	// receiptWriteCount is the number of receipts that are being written.
-	receiptWriteCount int
-	// failedReceiptPosition is the position of the newest receipt whose write has failed, or 0.
-	failedReceiptPosition uint64
+	// commit markerWriteCount is the number of commit markers that are being written.
+	commitMarkerWriteCount int
+	// failedCommitMarkerPosition is the position of the newest commit marker whose write has failed, or 0.
+	failedCommitMarkerPosition uint64
 	// nextLagFailoverAt is the earliest replacement of a partner that answers pings.
 	nextLagFailoverAt time.Time
 }
@@ -72,25 +72,25 @@ func (a *appender) enterEpoch(pending *unsavedEntry) {
 	}
 	if early := a.earlyAppend; early != nil {
 		a.earlyAppend = nil
-		a.handleAppend(early.SegmentRecord, early.body)
+		a.handleAppend(early.EntryHeader, early.body)
 	}
 }
 
 // canStartEntry reports whether the owner may assign the next position.
 func (a *appender) canStartEntry() bool {
 	s := a.stream
-	return s.role == roleOwner && s.isOpen() && a.pending == nil && s.getNextPosition() <= s.record.Ceiling &&
+	return s.role == roleOwner && s.isOpen() && a.pending == nil && s.getNextPosition() <= s.record.ReservedLimit &&
 		s.detector.isTrusted() && !s.coordinator.isDomainMoveDue()
 }
 
-// startEntry writes record, which has the next position, to the owner's disk.
-func (a *appender) startEntry(record metadata.SegmentRecord, body []byte) {
-	a.pending = &unsavedEntry{SegmentRecord: record, body: body}
-	// This precedes the write, from which a witness could later restore the segment. A retried part or section could not restore its entry.
-	if record.PartCount == 0 && record.Multiplex == nil {
-		a.announceAssignment(record)
+// startEntry writes header, which has the next position, to the owner's disk.
+func (a *appender) startEntry(header metadata.EntryHeader, body []byte) {
+	a.pending = &unsavedEntry{EntryHeader: header, body: body}
+	// This precedes the write, from which an unreported holder could later restore the segment. A retried part or section could not restore its entry.
+	if header.PartCount == 0 && header.Multiplex == nil {
+		a.announceAssignment(header)
 	}
-	a.stream.window.storeEntry(newEntry(a.stream.node.now, record, false), body)
+	a.stream.window.storeEntry(newEntry(a.stream.node.now, header, false), body)
 }
 
 // advanceSave continues with the pending entry once it is durable on this server.
@@ -116,25 +116,25 @@ func (a *appender) advanceSave() {
 		a.checkAppendLag()
 	}
 	pending.retryAt, s.node.openPeer(s.record.Backup.ID).bodySentAt = now.Add(max(appendRetryInterval, pending.GetBodyDuration())), now
-	message := &logpb.Append{Segment: logpb.EncodeSegment(pending.SegmentRecord)}
+	message := &logpb.Append{Segment: logpb.EncodeSegment(pending.EntryHeader)}
 	s.sendMessage(s.record.Backup.ID, &logpb.Message{Kind: &logpb.Message_Append{Append: message}}, pending.body)
 }
 
-func (a *appender) handleAppend(record metadata.SegmentRecord, body []byte) {
+func (a *appender) handleAppend(header metadata.EntryHeader, body []byte) {
 	s := a.stream
 	now := s.node.now
-	received := &unsavedEntry{SegmentRecord: record, body: body, replicating: true, replicatingAt: a.estimateAppendTime()}
+	received := &unsavedEntry{EntryHeader: header, body: body, replicating: true, replicatingAt: a.estimateAppendTime()}
 	switch {
-	case record.Epoch > s.record.Epoch:
+	case header.Epoch > s.record.Epoch:
 		a.earlyAppend = received
-	case record.Epoch < s.record.Epoch || s.role != roleBackup:
-	case record.GetPosition() <= s.tail.GetPosition():
+	case header.Epoch < s.record.Epoch || s.role != roleBackup:
+	case header.GetPosition() <= s.tail.GetPosition():
 		a.sendAppendAck()
-	case s.isOpen() && a.pending == nil && record.GetPosition() == s.getNextPosition():
-		if a.pending = received; record.GetBodySize() > 0 {
+	case s.isOpen() && a.pending == nil && header.GetPosition() == s.getNextPosition():
+		if a.pending = received; header.GetBodySize() > 0 {
 			s.activity.observeAppend(received.replicatingAt)
 		}
-		stored := newEntry(now, record, true)
+		stored := newEntry(now, header, true)
 		stored.savedAt = received.replicatingAt
 		s.window.storeEntry(stored, body)
 	}
@@ -172,13 +172,13 @@ func (a *appender) commitPending() {
 	saved := a.pending
 	if s.role == roleOwner {
 		a.recordAppendLag()
-		a.saveTimes.observeSave(s.node.now, saved.SegmentRecord)
+		a.saveTimes.observeSave(s.node.now, saved.EntryHeader)
 	}
-	a.pending, s.tail = nil, saved.SegmentRecord
+	a.pending, s.tail = nil, saved.EntryHeader
 	s.window.markSaved(s.node.now, saved.getKey())
 	a.publishEntry(saved)
 	if stored := s.window.byPosition[saved.GetPosition()]; stored != nil && s.role == roleOwner {
-		a.storeReceipt(stored)
+		a.storeCommitMarker(stored)
 	}
 }
 
@@ -191,7 +191,7 @@ func (a *appender) publishEntry(saved *unsavedEntry) {
 }
 
 // publishSection passes the parts of section to the Origin, and then its segment if that is closed and openParts has all of it.
-func (a *appender) publishSection(section metadata.SegmentRecord, body []byte, savedAt time.Time) {
+func (a *appender) publishSection(section metadata.EntryHeader, body []byte, savedAt time.Time) {
 	origin, location, published := a.stream.node.effects, a.stream.record.GetLocation(), &a.published[section.RenditionIndex]
 	whole := &segment.Segment{Info: section.Info, SavedAt: savedAt, Body: body}
 	if len(published.openParts) > 0 && published.openParts[0].Segment.Number != section.Number {

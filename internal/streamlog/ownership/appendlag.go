@@ -30,7 +30,7 @@ func (a *appender) computeAppendLag() (backupLag, diskLag time.Duration) {
 	allowedTime := max(a.pending.GetBodyDuration(), timeouts.PathAllowance)
 	appendTime := appendTimeout - a.pending.timeoutAt.Sub(n.now) // Without the stalls of this process.
 	roundTrip := n.openPeer(s.record.Backup.ID).roundTrip.getValue(n.now)
-	// The owner writes twice: the segment and its receipt.
+	// The owner writes twice: the segment and its commit marker.
 	return max(state.backupLag+appendTime-roundTrip-allowedTime, 0), max(state.diskLag+state.writeTime-max(allowedTime, 2*timeouts.PathAllowance), 0)
 }
 

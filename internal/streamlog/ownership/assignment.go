@@ -18,7 +18,7 @@ const (
 	// An observer keeps the newest maxObservedEpochs of each of maxObservedStreams, so no stream displaces another.
 	maxObservedStreams = 65_536
 	maxObservedEpochs  = 8
-	// assignmentLifetime covers a jump that is late by a whole window, and its unresolved range.
+	// assignmentLifetime covers a forced failover that is late by a whole window, and its unresolved range.
 	assignmentLifetime = 2 * Retention
 )
 
@@ -26,12 +26,12 @@ const (
 // was assigned to. That upload may be unsaved, but the position can have no other content, and all
 // lower positions of the epoch are saved.
 type assignment struct {
-	metadata.SegmentRecord
+	metadata.EntryHeader
 	expiresAt time.Time
 }
 
 // observerCache holds the results of listObservers for all rosters of one epoch, up to roster. An observer
-// stays one, because the query after a jump may use any of those rosters.
+// stays one, because the query after a forced failover may use any of those rosters.
 type observerCache struct {
 	roster *cluster.Roster
 	ids    []cluster.NodeID
@@ -73,8 +73,8 @@ func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster
 	return append(preferred, others...)
 }
 
-// announceAssignment sends record to the observers. No save waits for them.
-func (a *appender) announceAssignment(record metadata.SegmentRecord) {
+// announceAssignment sends header to the observers. No save waits for them.
+func (a *appender) announceAssignment(header metadata.EntryHeader) {
 	s := a.stream
 	if roster := s.node.membership.GetRoster(); roster != a.observers.roster {
 		ids := append(a.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
@@ -82,23 +82,23 @@ func (a *appender) announceAssignment(record metadata.SegmentRecord) {
 		a.observers = observerCache{roster, slices.Compact(ids)}
 	}
 	for _, id := range a.observers.ids {
-		s.node.sendAssignment(id, s.name, record)
+		s.node.sendAssignment(id, s.name, header)
 	}
 }
 
-func (n *Node) sendAssignment(to cluster.NodeID, stream string, record metadata.SegmentRecord) {
-	assigned := &logpb.Assignment{Segment: logpb.EncodeSegment(record)}
+func (n *Node) sendAssignment(to cluster.NodeID, stream string, header metadata.EntryHeader) {
+	assigned := &logpb.Assignment{Segment: logpb.EncodeSegment(header)}
 	n.sendMessage(to, &logpb.Message{Stream: stream, Kind: &logpb.Message_Assignment{Assignment: assigned}}, nil)
 }
 
 // handleAssignment records the announcement of an owner, or an observer's answer to a query.
-func (n *Node) handleAssignment(stream string, record metadata.SegmentRecord) {
+func (n *Node) handleAssignment(stream string, header metadata.EntryHeader) {
 	known := n.assignments[stream]
-	if record.GetPosition() <= n.getAssignment(stream, record.Epoch).GetPosition() || (known == nil && len(n.assignments) >= maxObservedStreams) {
+	if header.GetPosition() <= n.getAssignment(stream, header.Epoch).GetPosition() || (known == nil && len(n.assignments) >= maxObservedStreams) {
 		return
 	}
-	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == record.Epoch })
-	known = append(known, assignment{record, n.now.Add(assignmentLifetime)})
+	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == header.Epoch })
+	known = append(known, assignment{header, n.now.Add(assignmentLifetime)})
 	n.assignments[stream] = slices.Delete(known, 0, max(len(known)-maxObservedEpochs, 0))
 }
 
@@ -116,13 +116,13 @@ func (n *Node) handleAssignmentQuery(from cluster.NodeID, stream string, query *
 }
 
 // getAssignment returns the newest known assignment of epoch, or the zero record.
-func (n *Node) getAssignment(stream string, epoch uint64) metadata.SegmentRecord {
+func (n *Node) getAssignment(stream string, epoch uint64) metadata.EntryHeader {
 	for _, known := range n.assignments[stream] {
 		if known.Epoch == epoch {
-			return known.SegmentRecord
+			return known.EntryHeader
 		}
 	}
-	return metadata.SegmentRecord{}
+	return metadata.EntryHeader{}
 }
 
 func (n *Node) expireAssignments() {

@@ -18,7 +18,7 @@ func (sim *simulation) crashRegions(downtime time.Duration, servers ...*server) 
 	}
 }
 
-func TestUploadInFlightKeepsItsNumberAfterAJump(t *testing.T) {
+func TestUploadInFlightKeepsItsNumberAfterAForcedFailover(t *testing.T) {
 	// The simulated publisher asks random servers, and waits 2 s for each crashed one.
 	const downtime = 2 * time.Minute
 	isWrittenBy := func(count int) func(*simulation, content) bool {
@@ -54,7 +54,7 @@ func TestUploadInFlightKeepsItsNumberAfterAJump(t *testing.T) {
 	}
 }
 
-func TestOutdatedAssignmentReopensNoClosedNumberAfterAJump(t *testing.T) {
+func TestOutdatedAssignmentReopensNoClosedNumberAfterAForcedFailover(t *testing.T) {
 	runScenarios(t, func(sim *simulation, owner, backup *server) {
 		bystanders := slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s == owner || s == backup })
 		sim.stopped = true

@@ -45,8 +45,8 @@ func (q *requestQueue) getBitrate(request *Request) int64 {
 	if current := q.getDeclaration(); request.Open || request.BroadcastID == s.record.BroadcastID {
 		if request.Rendition == "" {
 			return cmp.Or(current.bitrateBps, s.node.maxBitrateBps)
-		} else if index, found := current.renditions.FindIndex(request.Rendition); found {
-			return current.renditions.GetRendition(index).BitrateBps
+		} else if renditionIndex, found := current.renditions.FindIndex(request.Rendition); found {
+			return current.renditions.GetRendition(renditionIndex).BitrateBps
 		}
 	}
 	return cmp.Or(request.BitrateBps, s.node.maxBitrateBps)

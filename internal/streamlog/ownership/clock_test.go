@@ -37,9 +37,9 @@ func TestHoldersRenewTheirProofsAtOnceAfterAClockJump(t *testing.T) {
 	runScenarios(t, func(sim *simulation, owner, _ *server) {
 		sim.maxDelay = time.Millisecond
 		sim.runFor(time.Second)
-		jumpedAt := sim.now
+		forcedAt := sim.now
 		owner.node.HandleResume(5 * time.Second)
-		if sim.runFor(ownership.TickInterval + 10*time.Millisecond); !sim.provedAt.After(jumpedAt) {
+		if sim.runFor(ownership.TickInterval + 10*time.Millisecond); !sim.provedAt.After(forcedAt) {
 			sim.reportViolation("no proof within one tick and one round trip of a clock jump")
 		}
 	})

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartFloor(t *testing.T) {
-	const floor = 1_800_000_000_000_000
+func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
+	const minNumber = 1_800_000_000_000_000
 	checkUpload := func(sim *simulation, target *server, index, expected uint64) {
 		t.Helper()
 		if actual := sim.waitForOutcome(target.submitRequest(newRequest("a", index))); actual.Number != expected {
@@ -15,17 +15,17 @@ func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartFloor(t *testing.T) {
 		sim.requireNoViolation(t)
 	}
 	sim := startIdleBroadcast(t)
-	sim.record.ColdStartFloor = floor
+	sim.record.ColdStartMinimum = minNumber
 	sim.listHolders()[0].crashProcess(time.Hour)
 	sim.runFor(10 * time.Second)
 	checkUpload(sim, sim.listHolders()[0], 1, 2)
 	sim.restartHolders(time.Second)
 	sim.runFor(10 * time.Second)
 	checkUpload(sim, sim.listHolders()[0], 1, 2)
-	checkUpload(sim, sim.listHolders()[0], 2, floor+1)
+	checkUpload(sim, sim.listHolders()[0], 2, minNumber+1)
 
 	vacant := newSimulation(1, 1, 3)
-	vacant.record.ColdStartFloor = floor
+	vacant.record.ColdStartMinimum = minNumber
 	vacant.runFor(time.Second)
-	checkUpload(vacant, vacant.servers[0], 0, floor+1)
+	checkUpload(vacant, vacant.servers[0], 0, minNumber+1)
 }

@@ -17,7 +17,7 @@ func (q *requestQueue) needsConfirmation(request *queuedRequest, outcome *Outcom
 }
 
 // isUnconfirmedTail reports whether request uploads the tail of the record, and the backup has not confirmed that tail.
-// The backup writes its receipt when it enters the epoch, and the acknowledgement waits until that is durable.
+// The backup writes its commit marker when it enters the epoch, and the acknowledgement waits until that is durable.
 func (q *requestQueue) isUnconfirmedTail(request *queuedRequest) bool {
 	s := q.stream
 	tail, hasSection := s.record.Tail.FindSection(request.Rendition)
@@ -43,7 +43,7 @@ func (q *requestQueue) deferRequest(request *queuedRequest) {
 	request.deferredEpoch = s.record.Epoch
 	q.deferred = append(q.deferred, request)
 	if s.isOpen() {
-		s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now // A silent partner starts a failover, which reads the record.
+		s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now // An unresponsive partner starts a failover, which reads the record.
 	} else {
 		s.access.requestRead()
 	}

@@ -69,17 +69,17 @@ func (co *coordinator) findReason() Reason {
 }
 
 // mustSucceedOwner reports whether only this backup can start the epoch that its owner needs. After an outage
-// of the metadata store, the owner gets jumpDelay to renew its lease too.
+// of the metadata store, the owner gets forcedFailoverDelay to renew its lease too.
 func (co *coordinator) mustSucceedOwner() bool {
 	s := co.stream
-	return s.detector.partnerNeedsSuccessor && s.node.now.Sub(s.node.isolation.isolatedAt) > jumpDelay
+	return s.detector.partnerNeedsSuccessor && s.node.now.Sub(s.node.isolation.isolatedAt) > forcedFailoverDelay
 }
 
 // advanceTransition runs the steps of a takeover in their safe order: seal, copy the tail to both
 // new holders, swap the record. enterEpoch then exposes the tail.
 //
 // A seal cannot be undone, so it waits until the metadata store and two servers have answered. A
-// server that is cut off therefore seals nothing, and neither does a false suspicion while the
+// server that is partitioned therefore seals nothing, and neither does a false suspicion while the
 // metadata store is down or full.
 func (co *coordinator) advanceTransition() {
 	s := co.stream

@@ -59,7 +59,7 @@ func (r *repair) trackPartner() {
 	if r.countMissing() == 0 {
 		loss.inheritedSince = time.Time{}
 	}
-	loss.partnerHeardAt = timing.GetEarlier(s.detector.silentSince, s.node.now)
+	loss.partnerHeardAt = timing.GetEarlier(s.detector.unresponsiveSince, s.node.now)
 	if r.hasSpareCopy() {
 		loss.partnerLacksSince = timing.GetLater(loss.partnerLacksSince, loss.spareAt)
 	}

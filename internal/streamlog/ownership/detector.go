@@ -13,11 +13,11 @@ import (
 type failureDetector struct {
 	stream *stream
 
-	// silentSince starts the partner's timeout. A grace period moves it into the future.
-	silentSince      time.Time
-	partnerRestarted bool
-	partnerSealed    bool
-	partnerRevision  int64 // Of the partner's record.
+	// unresponsiveSince starts the partner's timeout. A grace period moves it into the future.
+	unresponsiveSince time.Time
+	partnerRestarted  bool
+	partnerSealed     bool
+	partnerRevision   int64 // Of the partner's record.
 	// partnerSavedPosition is the highest StreamStatus.SavedPosition.
 	partnerSavedPosition uint64
 	// partnerNeedsSuccessor is the owner's last StreamStatus.NeedsSuccessor.
@@ -32,7 +32,7 @@ type failureDetector struct {
 }
 
 func (d *failureDetector) enterEpoch() {
-	*d = failureDetector{stream: d.stream, silentSince: d.stream.node.now.Add(partnerGrace)}
+	*d = failureDetector{stream: d.stream, unresponsiveSince: d.stream.node.now.Add(partnerGrace)}
 }
 
 func (d *failureDetector) handleStatus(status *logpb.StreamStatus, sentAt time.Time) {
@@ -45,7 +45,7 @@ func (d *failureDetector) handleStatus(status *logpb.StreamStatus, sentAt time.T
 	case logpb.EpochState_EPOCH_STATE_OPEN:
 		// A round trip above the lifetime of a confirmation is as useless as silence.
 		if now.Sub(sentAt) <= confirmationLifetime {
-			d.silentSince = now
+			d.unresponsiveSince = now
 		}
 		d.partnerNeedsSuccessor = status.NeedsSuccessor
 		d.handlePartnerSavedPosition(status.SavedPosition)
@@ -61,14 +61,14 @@ func (d *failureDetector) handleStatus(status *logpb.StreamStatus, sentAt time.T
 		d.proveByPartner(sentAt)
 	case logpb.EpochState_EPOCH_STATE_SEALED:
 		if !d.partnerSealed {
-			d.partnerSealed, d.silentSince = true, now.Add(partnerGrace)
+			d.partnerSealed, d.unresponsiveSince = true, now.Add(partnerGrace)
 		}
 	case logpb.EpochState_EPOCH_STATE_SUPERSEDED:
 		s.access.requestRead()
 	}
 }
 
-// handlePartnerSavedPosition repeats the ping at the next tick while a request waits for the backup's receipt.
+// handlePartnerSavedPosition repeats the ping at the next tick while a request waits for the backup's commit marker.
 func (d *failureDetector) handlePartnerSavedPosition(position uint64) {
 	s := d.stream
 	d.partnerSavedPosition = max(d.partnerSavedPosition, position)
@@ -82,7 +82,7 @@ func (d *failureDetector) handlePartnerRevision(revision int64) {
 	s := d.stream
 	d.partnerRevision = max(d.partnerRevision, revision)
 	switch {
-	case s.role == roleOwner && s.record.PreviousJumpQuorum > 0 && d.partnerRevision < s.record.Revision:
+	case s.role == roleOwner && s.record.PreviousForcedFailoverQuorum > 0 && d.partnerRevision < s.record.Revision:
 		s.coordinator.sendActivate(s.record.Backup.ID, &logpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
 	case revision > s.record.Revision && s.access.swap == nil && !s.access.reading:
 		s.access.requestRead()
@@ -93,7 +93,7 @@ func (d *failureDetector) handlePartnerRevision(revision int64) {
 func (d *failureDetector) hasPartnerFailed() bool {
 	s := d.stream
 	now := s.node.now
-	isOverdue := s.appender.isAppendOverdue() || now.Before(s.appender.appendLag.replaceUntil) || now.Sub(d.silentSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+	isOverdue := s.appender.isAppendOverdue() || now.Before(s.appender.appendLag.replaceUntil) || now.Sub(d.unresponsiveSince) > s.node.getSilenceTimeout(s.getPartner().ID)
 	return d.partnerRestarted || (isOverdue && !d.mayPartnerBeSlow())
 }
 

@@ -75,7 +75,7 @@ func (w *window) storeEntry(added *entry, body []byte) {
 func (w *window) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 	s := w.stream
 	header, err := proto.Marshal(&logpb.StoredSegment{
-		Segment: logpb.EncodeSegment(added.SegmentRecord), Saved: added.saved, Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint()),
+		Segment: logpb.EncodeSegment(added.EntryHeader), Saved: added.saved, Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint()),
 		HolderEpoch: max(added.holderEpoch, s.record.Epoch),
 	})
 	if err != nil {
@@ -90,15 +90,15 @@ func (w *window) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	n.beginEvent(now)
 	s := n.streamsByName[key.Stream]
-	if key.Epoch == receiptEpoch || s.appender.pending != nil && s.appender.pending.GetPosition() == key.Number {
+	if key.Epoch == commitMarkerEpoch || s.appender.pending != nil && s.appender.pending.GetPosition() == key.Number {
 		s.appender.appendLag.writeTime += now.Sub(n.disk.writes[key])
 	}
 	delete(n.disk.writes, key)
 	if err != nil {
 		n.disk.recordFailure(now, err)
 	}
-	if key.Epoch == receiptEpoch {
-		s.appender.handleReceiptResult(key, err)
+	if key.Epoch == commitMarkerEpoch {
+		s.appender.handleCommitMarkerResult(key, err)
 		n.endEvent(s)
 		return
 	}

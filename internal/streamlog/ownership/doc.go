@@ -17,18 +17,18 @@
 //   - A holder seals the epoch, copies the segment in flight to the next holders, and swaps the record
 //     (coordinator.go). Numbering continues without a gap, and no clock is involved.
 //   - Without a running holder, another server proves that the pair has stopped (stopproof.go), and
-//     continues above the ceiling, the highest reserved number (recoverer.go). Unless both holders have
-//     reported their disks, that is a jump: the skipped numbers are an unresolved range (unresolved.go).
+//     continues above the reserved limit, the highest reserved number (recoverer.go). Unless both holders have
+//     reported their disks, that is a forced failover: the skipped numbers are an unresolved range (unresolved.go).
 //
 // # Invariants
 //
 //  1. A number has one content. An epoch assigns each number once, and the ranges of epochs are disjoint.
 //  2. A segment is exposed only once it is durable on two servers. The owner writes first, and has one segment in flight.
-//  3. Only the memory of a running holder proves that a number below the ceiling is unused. A restarted
+//  3. Only the memory of a running holder proves that a number below the reserved limit is unused. A restarted
 //     process has no role in an earlier epoch.
 //  4. An upload has one number. While an unresolved range may contain the upload, its retry gets 503.
 //  5. At most one pair saves. A pair needs a holder's lease or a quorum of the record's voters (isolation.go).
-//     A jump needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each holder.
+//     A forced failover needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each holder.
 //     Two restarts suffice only if one proves the end of its predecessor, or the record has no voter (duplicates.go).
 //  6. Silence, a refused connection and a single new process prove no stop. A timeout can start a sealed takeover,
 //     which is safe whether or not the partner runs.
@@ -45,7 +45,7 @@
 //	requestQueue       admits uploads, starts and ends, and answers them
 //	broadcastActivity  times the broadcast out
 //	appender           saves one entry at a time on both holders
-//	failureDetector    judges the partner, and issues freshness proofs
+//	failureDetector    monitors the partner, and issues freshness proofs
 //	coordinator        seals the epoch and starts the next one
 //	participant        answers coordinators and recoverers
 //	recoverer          closes an epoch without a running holder
@@ -58,17 +58,17 @@
 // # Entries
 //
 // An entry is one save: a whole segment, or consecutive parts of one, for each rendition. Entries have consecutive
-// positions, and no number exceeds its position. The ceiling is one to two days ahead.
+// positions, and no number exceeds its position. The reserved limit is one to two days ahead.
 //
 // Any server forwards an upload to the owner, or becomes the owner of a stream without holders. Before its 201 the
-// owner syncs a receipt, which shows after a restart that the entry is saved. The backup is one of the owner's six
+// owner syncs a commit marker, which shows after a restart that the entry is saved. The backup is one of the owner's six
 // partners in the three regions with the cheapest links (package backbone), or else any other server. In a cluster of
 // one failure domain, saves wait when another domain starts, until the backup has moved there.
 //
 // A part waits for its predecessor. The next entry takes all waiting parts of the segment, so saves keep up with a
 // distant backup. A segment is open until an entry closes it with the digest. Each entry carries the hash state, so a
 // new owner needs no earlier part. A takeover continues it. A later index, the broadcast's end or 90 s without a part
-// close it with the saved parts, and the next segment has a discontinuity. A restart or jump abandons
+// close it with the saved parts, and the next segment has a discontinuity. A restart or forced failover abandons
 // (docs/reference/parts.md) it: viewers may have parts that no surviving disk shows, so closing it could give it two
 // contents.
 //
@@ -90,7 +90,7 @@
 //  3. Copy the entry in flight to both new holders.
 //  4. Swap the record. One of several competing takeovers wins, and exposes that entry.
 //
-// The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces a silent partner only
+// The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces an unresponsive partner only
 // after that partner's 10 s lease. After a failed write, it refuses streams for 5 to 60 s.
 //
 // # Voters
@@ -99,19 +99,19 @@
 //
 //   - Members: Up to six other servers, one for each failure domain. At least half are outside the holders' regions and
 //     domains, if two domains run there.
-//   - Quorum for a jump: Half of the voters, and at least two. A vote is final, and comes 10 s after that voter's
+//   - Quorum for a forced failover: Half of the voters, and at least two. A vote is final, and comes 10 s after that voter's
 //     start and its last vote for the pair.
 //   - Quorum for the pair: One more than the rest: 4 of 6, 3 of 4 or 5, 2 of 3, 1 of 2. With fewer than two voters,
 //     none.
-//   - Single voter: Permits no jump over unresponsive holders. New processes of both holders need its vote, and its
+//   - Single voter: Permits no forced failover over unresponsive holders. New processes of both holders need its vote, and its
 //     refusal makes a holder seal the epoch.
-//   - Restarted voters: Vote only for a jump. One such vote is discounted, as it may be a duplicate's.
-//   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A jump needs both
+//   - Restarted voters: Vote only for a forced failover. One such vote is discounted, as it may be a duplicate's.
+//   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A forced failover needs both
 //     sets until the backup knows the new one.
 //
 // # Unresolved ranges
 //
-// The positions that a jump skips are an unresolved range, and the former holders are its witnesses. Each witness's
+// The positions that a forced failover skips are an unresolved range, and the former holders are its unreported holders. Each unreported holder's
 // newest entry starts a resolve epoch, which closes the range up to it. One disk may be rolled back, so only the
 // second answer shows that the rest is unused. Two empty disks show nothing, nor does a disk with a failed write.
 //
@@ -143,7 +143,7 @@
 //   - An interim copy replaces the repair if no epoch has replaced a lost holder for 15 s, as without etcd. Another
 //     server fetches the saved entries, and readers find it by windows/.
 //   - A drain ends once both holders of every stream list every entry of this server, and it has reported as a
-//     witness.
+//     unreported holder.
 //
 // A segment that expired in the last 0.5 s before both holders crashed can answer 503 instead of 410 for 315 s.
 //

@@ -21,16 +21,16 @@ func (rc *recoverer) haveVotersExcludedPair() bool {
 	for _, voter := range rc.listRemovedVoters() {
 		evidence.Votes[voter] = true
 	}
-	return s.node.now.Sub(rc.recovery.silentSince) >= jumpDelay && !rc.hasRunningHolder() &&
-		evidence.hasRestartQuorum(s.record, s.record.Voters, s.record.JumpQuorum) &&
-		evidence.hasRestartQuorum(s.record, s.record.PreviousVoters, s.record.PreviousJumpQuorum)
+	return s.node.now.Sub(rc.recovery.unresponsiveSince) >= forcedFailoverDelay && !rc.hasRunningHolder() &&
+		evidence.hasRestartQuorum(s.record, s.record.Voters, s.record.ForcedFailoverQuorum) &&
+		evidence.hasRestartQuorum(s.record, s.record.PreviousVoters, s.record.PreviousForcedFailoverQuorum)
 }
 
 // hasRestartQuorum reports whether voters permit new processes of both holders to close the epoch. A single voter
 // suffices, also after its own restart: a discount of that vote would block the recovery from a power failure.
-func (e StopEvidence) hasRestartQuorum(record metadata.StreamRecord, voters []metadata.Holder, jumpQuorum int) bool {
+func (e StopEvidence) hasRestartQuorum(record metadata.StreamRecord, voters []metadata.Holder, forcedFailoverQuorum int) bool {
 	if len(voters) != 1 {
-		return e.countVotes(record, voters) >= min(jumpQuorum, len(voters))
+		return e.countVotes(record, voters) >= min(forcedFailoverQuorum, len(voters))
 	}
 	for process := range e.Votes {
 		if process.ID == voters[0].ID {
@@ -51,7 +51,7 @@ func (rc *recoverer) listRemovedVoters() []metadata.Holder {
 
 // addStopConditions makes the swap of next depend on the parts of the proof that only the metadata store can verify.
 func (rc *recoverer) addStopConditions(reason Reason, next *metadata.StreamRecord) {
-	if rc.recovery == nil || ((reason != ReasonJump || len(rc.recovery.tailReports) > 1) && !rc.mayHoldersBeDuplicates()) {
+	if rc.recovery == nil || ((reason != ReasonForcedFailover || len(rc.recovery.tailReports) > 1) && !rc.mayHoldersBeDuplicates()) {
 		return
 	}
 	next.ExpiredHolders = []metadata.Holder{rc.stream.record.Owner, rc.stream.record.Backup}

@@ -59,8 +59,8 @@ const (
 	ReasonRebalance Reason = "rebalance"
 	// ReasonRestart is the restart of both holders, with both tails read.
 	ReasonRestart Reason = "restart"
-	// ReasonJump is the loss of both holders' memory, with the tail unknown.
-	ReasonJump Reason = "jump"
-	// ReasonResolve is the return of a holder whose epoch a jump has closed.
+	// ReasonForcedFailover is the loss of both holders' memory, with the tail unknown.
+	ReasonForcedFailover Reason = "jump"
+	// ReasonResolve is the return of a holder whose epoch a forced failover has closed.
 	ReasonResolve Reason = "resolve"
 )

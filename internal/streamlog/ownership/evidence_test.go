@@ -26,7 +26,7 @@ func TestRetryGetsNo409IfEveryObserverWasCutOffFromItsSave(t *testing.T) {
 	}
 	others[0].node.InspectStream(sim.now, streamName)
 	if sim.runFor(20 * time.Second); sim.record.Owner.ID != others[0].member.ID {
-		t.Fatalf("record = %+v, expected a jump", sim.record)
+		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 	for range 280 {
 		if outcome := sim.waitForOutcome(others[0].submitRequest(newRequest("a", 1))); outcome.Problem == nil || outcome.Problem.Type != api.ProblemBroadcastInterrupted {
@@ -57,7 +57,7 @@ func TestRestartedOwnerServesItsLastAcknowledgedSegmentAlone(t *testing.T) {
 	}
 }
 
-func TestRetryWithoutAnyAssignmentGetsNo409AfterAJump(t *testing.T) {
+func TestRetryWithoutAnyAssignmentGetsNo409AfterAForcedFailover(t *testing.T) {
 	sim := startIdleBroadcastOn(t, newSimulation(1, 1, 5)) // The vote of one restarted voter does not count.
 	others := sim.listOtherServers(sim.listHolders()...)
 	for _, holder := range sim.listHolders() {
@@ -68,7 +68,7 @@ func TestRetryWithoutAnyAssignmentGetsNo409AfterAJump(t *testing.T) {
 	}
 	others[0].node.InspectStream(sim.now, streamName)
 	if sim.runFor(20 * time.Second); sim.record.Owner.ID != others[0].member.ID {
-		t.Fatalf("record = %+v, expected a jump", sim.record)
+		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 	for range 30 {
 		if problem := sim.waitForOutcome(others[0].submitRequest(newRequest("a", 0))).Problem; problem != nil && problem.Type != api.ProblemBroadcastInterrupted {

@@ -39,7 +39,7 @@ func TestExpiredSegmentsAreNotRepairedAfterTheLossOfBothHolders(t *testing.T) {
 			owner.killProcess(time.Second)
 			backup.killProcess(time.Second)
 		},
-		"return of one holder after a jump": func(owner, backup *server) {
+		"return of one holder after a forced failover": func(owner, backup *server) {
 			owner.killProcess(25 * time.Second)
 			backup.killProcess(time.Hour)
 			owner.sim.runFor(25 * time.Second)

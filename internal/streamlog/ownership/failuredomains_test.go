@@ -93,9 +93,9 @@ func TestOneRestartedHolderOfThreeServersWaitsForTheRemovalOfTheOther(t *testing
 	restarted.crashProcess(0)
 	sim.runFor(time.Minute)
 	problem := restarted.node.ExplainBlockedRecovery(streamName)
-	if sim.reasonCounts[ownership.ReasonJump] > 0 || problem == nil ||
+	if sim.reasonCounts[ownership.ReasonForcedFailover] > 0 || problem == nil ||
 		!strings.Contains(problem.Detail, fmt.Sprintf("[%s]", lost.member.ID)) || !strings.Contains(problem.Detail, "bitlark remove") {
-		t.Fatalf("problem = %v with record %+v, expected no jump, and the advice to remove %s", problem, sim.record, lost.member.ID)
+		t.Fatalf("problem = %v with record %+v, expected no forced failover, and the advice to remove %s", problem, sim.record, lost.member.ID)
 	}
 	sim.roster = cluster.NewRoster([]cluster.Member{survivors[0].member, survivors[1].member})
 	sim.expectNewBroadcast(survivors)
@@ -103,7 +103,7 @@ func TestOneRestartedHolderOfThreeServersWaitsForTheRemovalOfTheOther(t *testing
 }
 
 // The roster of the other servers precedes the registration of the holders.
-func TestOutdatedRosterGivesNoSecondOwnerAfterAJump(t *testing.T) {
+func TestOutdatedRosterGivesNoSecondOwnerAfterAForcedFailover(t *testing.T) {
 	sim := newSimulation(1, 1, 4)
 	holders, others := sim.servers[:2], sim.servers[2:]
 	sim.startBroadcastWithout(others)

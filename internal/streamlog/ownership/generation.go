@@ -115,11 +115,11 @@ func (s *stream) restoreHeldStream(held HeldStream) {
 
 // EnterGeneration must precede all other events. A restored record may be outdated or absent, so the saved
 // segments of earlier generations are served for one Retention whatever the record says.
-func (n *Node) EnterGeneration(numberFloor uint64) {
-	n.numberFloor = numberFloor
+func (n *Node) EnterGeneration(minNumber uint64) {
+	n.minNumber = minNumber
 	for _, s := range n.streams {
 		for position, e := range s.window.byPosition {
-			if position <= numberFloor && position > s.repair.heldExpiredThrough {
+			if position <= minNumber && position > s.repair.heldExpiredThrough {
 				n.retainEntry(s.name, e)
 			}
 		}

@@ -49,10 +49,10 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition))})
 		}
 	}
-	for name, records := range n.ListUnrecorded(isRemoved) {
+	for name, headers := range n.ListUnrecorded(isRemoved) {
 		handover := Handover{Stream: name, IsUnrecorded: true}
-		for _, record := range records {
-			handover.Positions = append(handover.Positions, record.GetPosition())
+		for _, header := range headers {
+			handover.Positions = append(handover.Positions, header.GetPosition())
 		}
 		handovers = append(handovers, handover)
 	}
@@ -69,13 +69,13 @@ func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 	if !hasSegments {
 		return false
 	}
-	_, isWitness := s.recoverer.findUnresolvedRange(func(r metadata.EpochRange) bool {
+	_, isUnreported := s.recoverer.findUnresolvedRange(func(r metadata.EpochRange) bool {
 		for key := range s.window.entries {
 			if key.epoch == r.Epoch && key.position >= r.First {
 				return true
 			}
 		}
-		return slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+		return slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == self })
 	})
-	return !s.access.known || isWitness || !s.isUnassigned() && s.isNamedIn(s.record)
+	return !s.access.known || isUnreported || !s.isUnassigned() && s.isNamedIn(s.record)
 }

@@ -183,7 +183,7 @@ func (n *Node) HandleDisconnect(now time.Time, id cluster.NodeID, isHeartbeat bo
 		switch {
 		case s.role == roleNone || s.getPartner().ID != id:
 		case isHeartbeat:
-			s.detector.silentSince = timing.GetEarlier(s.detector.silentSince, now.Add(reconnectGrace-silenceTimeout))
+			s.detector.unresponsiveSince = timing.GetEarlier(s.detector.unresponsiveSince, now.Add(reconnectGrace-silenceTimeout))
 		case s.appender.pending != nil:
 			s.appender.pending.retryAt = timing.GetEarlier(s.appender.pending.retryAt, now.Add(reconnectGrace))
 		}

@@ -60,8 +60,8 @@ func TestEndOfAnInterruptedBroadcastTakesTheStreamOffline(t *testing.T) {
 		holder.crashProcess(time.Hour)
 	}
 	survivor.node.InspectStream(sim.now, streamName)
-	if sim.runFor(20 * time.Second); sim.reasonCounts[ownership.ReasonJump] != 1 {
-		t.Fatalf("record = %+v, expected a jump", sim.record)
+	if sim.runFor(20 * time.Second); sim.reasonCounts[ownership.ReasonForcedFailover] != 1 {
+		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 	for _, broadcastID := range []string{"other", "a"} {
 		outcome := sim.waitForOutcome(survivor.submitRequest(ownership.Request{BroadcastID: broadcastID, End: true}))

@@ -18,7 +18,7 @@ import (
 
 const (
 	// interimCopyDelay exceeds every change of holders that the metadata store and the voters allow.
-	interimCopyDelay = jumpDelay + 5*time.Second
+	interimCopyDelay = forcedFailoverDelay + 5*time.Second
 	offerInterval    = time.Second
 	// offerLifetime is how long an offer, or its acceptance, stays valid.
 	offerLifetime = 3 * offerInterval

@@ -6,7 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// isolation detects that this server may have lost its lease in the metadata store. A jump, which
+// isolation detects that this server may have lost its lease in the metadata store. A forced failover, which
 // seals nothing, may then close its epochs unless their voters prevent that.
 type isolation struct {
 	contactAt  time.Time
@@ -33,14 +33,14 @@ func (n *Node) checkIsolation() {
 
 func (n *Node) hasLease() bool { return n.now.Sub(n.isolation.contactAt) <= isolationTimeout }
 
-// isVerified reports whether this holder excludes a jump until confirmationLifetime from now: by recent
+// isVerified reports whether this holder excludes a forced failover until confirmationLifetime from now: by recent
 // votes, or by a lease that it has held since a read of the record or since votes.
 func (d *failureDetector) isVerified() bool {
 	n, votedAt := d.stream.node, d.getVotedAt()
 	return n.now.Sub(votedAt) <= isolationTimeout || (n.hasLease() && !timing.GetLater(d.stream.access.verifiedAt, votedAt).Before(n.isolation.isolatedAt))
 }
 
-// isTrusted reports whether a jump cannot have closed the epoch. A jump requires the silence of
+// isTrusted reports whether a forced failover cannot have closed the epoch. A forced failover requires the silence of
 // both holders, so one verified holder is enough.
 func (d *failureDetector) isTrusted() bool {
 	return d.isVerified() || d.stream.node.now.Sub(d.partnerVerifiedAt) <= confirmationLifetime

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The partition model visits every order of votes, lease changes and the steps of a jump. Any message may
+// The partition model visits every order of votes, lease changes and the steps of a forced failover. Any message may
 // be lost or late, so it covers every partition of the voters and of the metadata store. Its only use of
 // time is that a vote or a lease expires at the holder no later than at its grantor. One voter or one holder
 // may get a duplicate, whose answers look like those of a restarted server.
@@ -15,7 +15,7 @@ type partitionRule int
 const (
 	noPartitionRule partitionRule = iota
 	ruleIntersectQuorums
-	ruleFinalJumpVote
+	ruleFinalForcedFailoverVote
 	ruleAwaitPairVotes
 	ruleIgnoreRestartedVoter
 	ruleCompareLease
@@ -26,34 +26,34 @@ const (
 
 // partitionState has one bit for each voter in each of its sets.
 type partitionState struct {
-	pairVotes, refusing, jumpVotes, restarted uint8
-	// newProcessVotes has the jump votes of processes that the record does not name.
+	pairVotes, refusing, forcedFailoverVotes, restarted uint8
+	// newProcessVotes has the forced failover votes of processes that the record does not name.
 	newProcessVotes, duplicated uint8
 	hasDuplicateHolder          bool
-	// isVerified is true if the holder has excluded a jump since its lease last began.
+	// isVerified is true if the holder has excluded a forced failover since its lease last began.
 	hasLease, isVerified bool
 	isSwapSent, isClosed bool
 }
 
 type partitionModel struct {
-	removed                partitionRule
-	voterCount, jumpQuorum int
+	removed                          partitionRule
+	voterCount, forcedFailoverQuorum int
 }
 
 func (p partitionModel) hasPairQuorum(m partitionState) bool {
-	quorum := p.voterCount - p.jumpQuorum + 1
+	quorum := p.voterCount - p.forcedFailoverQuorum + 1
 	if p.removed == ruleIntersectQuorums {
 		quorum--
 	}
 	return bits.OnesCount8(m.pairVotes) >= quorum
 }
 
-func (p partitionModel) hasJumpQuorum(m partitionState) bool {
-	voteCount := bits.OnesCount8(m.jumpVotes)
+func (p partitionModel) hasForcedFailoverQuorum(m partitionState) bool {
+	voteCount := bits.OnesCount8(m.forcedFailoverVotes)
 	if m.newProcessVotes != 0 && !m.hasDuplicateHolder && p.removed != ruleDiscountRestartedVoter {
 		voteCount--
 	}
-	return voteCount >= p.jumpQuorum || (m.hasDuplicateHolder && p.removed == ruleDistrustRestartedHolder)
+	return voteCount >= p.forcedFailoverQuorum || (m.hasDuplicateHolder && p.removed == ruleDistrustRestartedHolder)
 }
 
 func (p partitionModel) listSuccessors(m partitionState) (successors []partitionState) {
@@ -65,15 +65,15 @@ func (p partitionModel) listSuccessors(m partitionState) (successors []partition
 	}
 	for index := range p.voterCount {
 		voter := uint8(1) << index
-		mayGrant := (m.refusing&voter == 0 || p.removed == ruleFinalJumpVote) && (m.restarted&voter == 0 || p.removed == ruleIgnoreRestartedVoter)
+		mayGrant := (m.refusing&voter == 0 || p.removed == ruleFinalForcedFailoverVote) && (m.restarted&voter == 0 || p.removed == ruleIgnoreRestartedVoter)
 		takeStep(mayGrant, func(m *partitionState) { m.pairVotes |= voter })
 		takeStep(true, func(m *partitionState) { m.pairVotes &^= voter })
 		takeStep(true, func(m *partitionState) { m.refusing |= voter })
 		takeStep(m.refusing&voter != 0 && (m.pairVotes&voter == 0 || p.removed == ruleAwaitPairVotes), func(m *partitionState) {
-			m.jumpVotes, m.newProcessVotes = m.jumpVotes|voter, m.newProcessVotes|(m.restarted&voter)
+			m.forcedFailoverVotes, m.newProcessVotes = m.forcedFailoverVotes|voter, m.newProcessVotes|(m.restarted&voter)
 		})
 		takeStep(m.duplicated == 0 && !m.hasDuplicateHolder, func(m *partitionState) {
-			m.duplicated, m.jumpVotes, m.newProcessVotes = voter, m.jumpVotes|voter, m.newProcessVotes|voter
+			m.duplicated, m.forcedFailoverVotes, m.newProcessVotes = voter, m.forcedFailoverVotes|voter, m.newProcessVotes|voter
 		})
 		takeStep(true, func(m *partitionState) { m.restarted, m.refusing = m.restarted|voter, m.refusing&^voter })
 	}
@@ -82,18 +82,18 @@ func (p partitionModel) listSuccessors(m partitionState) (successors []partition
 	})
 	takeStep(m.hasLease && (!m.isClosed || p.hasPairQuorum(m)), func(m *partitionState) { m.isVerified = true })
 	takeStep(m.duplicated == 0, func(m *partitionState) { m.hasDuplicateHolder = true })
-	takeStep(p.hasJumpQuorum(m), func(m *partitionState) { m.isSwapSent = true })
+	takeStep(p.hasForcedFailoverQuorum(m), func(m *partitionState) { m.isSwapSent = true })
 	takeStep(m.isSwapSent && (!m.hasLease || p.removed == ruleCompareLease), func(m *partitionState) { m.isClosed = true })
 	return successors
 }
 
-// searchStates reports whether a state with a jump is reachable, and one in which the pair is also trusted.
-func (p partitionModel) searchStates() (hasJump, hasTwoOwners bool) {
+// searchStates reports whether a state with a forced failover is reachable, and one in which the pair is also trusted.
+func (p partitionModel) searchStates() (hasForcedFailover, hasTwoOwners bool) {
 	initial := partitionState{hasLease: true, isVerified: true}
 	visited := map[partitionState]bool{initial: true}
 	for queue := []partitionState{initial}; len(queue) > 0; queue = queue[1:] {
 		m := queue[0]
-		if hasJump = hasJump || m.isClosed; m.isClosed && ((m.hasLease && m.isVerified) || p.hasPairQuorum(m)) {
+		if hasForcedFailover = hasForcedFailover || m.isClosed; m.isClosed && ((m.hasLease && m.isVerified) || p.hasPairQuorum(m)) {
 			return true, true
 		}
 		for _, next := range p.listSuccessors(m) {
@@ -102,15 +102,15 @@ func (p partitionModel) searchStates() (hasJump, hasTwoOwners bool) {
 			}
 		}
 	}
-	return hasJump, false
+	return hasForcedFailover, false
 }
 
 func TestPartitionModelHasOneOwner(t *testing.T) {
 	for voterCount := range 5 {
-		for jumpQuorum := range 4 {
-			hasJump, hasTwoOwners := partitionModel{noPartitionRule, voterCount, jumpQuorum}.searchStates()
-			if hasTwoOwners || hasJump != (jumpQuorum <= voterCount) {
-				t.Errorf("%d of %d voters: jump = %v, two owners = %v", jumpQuorum, voterCount, hasJump, hasTwoOwners)
+		for forcedFailoverQuorum := range 4 {
+			hasForcedFailover, hasTwoOwners := partitionModel{noPartitionRule, voterCount, forcedFailoverQuorum}.searchStates()
+			if hasTwoOwners || hasForcedFailover != (forcedFailoverQuorum <= voterCount) {
+				t.Errorf("%d of %d voters: forced failover = %v, two owners = %v", forcedFailoverQuorum, voterCount, hasForcedFailover, hasTwoOwners)
 			}
 		}
 	}
@@ -118,10 +118,10 @@ func TestPartitionModelHasOneOwner(t *testing.T) {
 
 func TestPartitionModelDetectsRemovedSafetyRules(t *testing.T) {
 	for name, rule := range map[string]partitionRule{
-		"intersect the two quorums": ruleIntersectQuorums, "never vote for the pair after a jump": ruleFinalJumpVote,
-		"vote for a jump only after the pair's votes expire": ruleAwaitPairVotes, "no vote of a restarted voter for the pair": ruleIgnoreRestartedVoter,
-		"jump only while both leases are expired": ruleCompareLease, "verify the epoch after an expired lease": ruleVerifyAfterExpiry,
-		"discount the vote of one restarted voter": ruleDiscountRestartedVoter, "never jump for one restarted holder alone": ruleDistrustRestartedHolder,
+		"intersect the two quorums": ruleIntersectQuorums, "never vote for the pair after a forced failover": ruleFinalForcedFailoverVote,
+		"vote for a forced failover only after the pair's votes expire": ruleAwaitPairVotes, "no vote of a restarted voter for the pair": ruleIgnoreRestartedVoter,
+		"forced failover only while both leases are expired": ruleCompareLease, "verify the epoch after an expired lease": ruleVerifyAfterExpiry,
+		"discount the vote of one restarted voter": ruleDiscountRestartedVoter, "no forced failover for one restarted holder alone": ruleDistrustRestartedHolder,
 	} {
 		if _, hasTwoOwners := (partitionModel{rule, 3, 2}).searchStates(); !hasTwoOwners {
 			t.Errorf("no state has two owners without the rule %q, expected one", name)

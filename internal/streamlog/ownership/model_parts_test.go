@@ -21,9 +21,9 @@ var modelStepCount = flag.Int("model-steps", 6, "length of the sequences in the 
 
 type partsModel struct {
 	record metadata.StreamRecord
-	tail   metadata.SegmentRecord
+	tail   metadata.EntryHeader
 	// exposed has every saved entry. lostPositions are those that a restart or a takedown has removed.
-	exposed       []metadata.SegmentRecord
+	exposed       []metadata.EntryHeader
 	lostPositions []uint64
 	steps         string
 	hasRenditions bool
@@ -38,8 +38,8 @@ func (m *partsModel) buildStream(random *rand.Rand) *stream {
 	return s
 }
 
-func (m *partsModel) saveEntry(record metadata.SegmentRecord) {
-	m.tail, m.exposed = record, append(slices.Clip(m.exposed), record)
+func (m *partsModel) saveEntry(header metadata.EntryHeader) {
+	m.tail, m.exposed = header, append(slices.Clip(m.exposed), header)
 }
 
 func (m *partsModel) enterEpoch(record metadata.StreamRecord) {
@@ -47,8 +47,8 @@ func (m *partsModel) enterEpoch(record metadata.StreamRecord) {
 	m.record, m.tail = record, record.Tail
 }
 
-func (m *partsModel) listEntries(epoch, firstPosition uint64) []metadata.SegmentRecord {
-	return slices.DeleteFunc(slices.Clone(m.exposed), func(e metadata.SegmentRecord) bool { return e.Epoch != epoch || e.GetPosition() < firstPosition })
+func (m *partsModel) listEntries(epoch, firstPosition uint64) []metadata.EntryHeader {
+	return slices.DeleteFunc(slices.Clone(m.exposed), func(e metadata.EntryHeader) bool { return e.Epoch != epoch || e.GetPosition() < firstPosition })
 }
 
 // listSuccessors returns the state after each possible step.
@@ -78,7 +78,7 @@ func (m partsModel) listSuccessors(random *rand.Rand) (successors []partsModel) 
 			takeStep("resolve", func(next *partsModel, s *stream) {
 				s.recoverer.resolution = &resolution{epoch: r.Epoch}
 				if len(entries) > 0 {
-					s.recoverer.resolution.tail = &unsavedEntry{SegmentRecord: entries[len(entries)-1]}
+					s.recoverer.resolution.tail = &unsavedEntry{EntryHeader: entries[len(entries)-1]}
 				}
 				next.enterEpoch(s.coordinator.buildRecord(ReasonResolve, nil, metadata.Holder{}, metadata.Holder{}))
 			})
@@ -92,19 +92,19 @@ func (m *partsModel) takeUploadSteps(takeStep func(name string, apply func(next 
 		takeStep(name, func(next *partsModel, s *stream) {
 			id := s.getNextUploadID(&Request{BroadcastID: m.record.BroadcastID})
 			upload := &Request{BroadcastID: m.record.BroadcastID, Index: id.index, Duration: time.Second, Body: []byte(next.steps)}
-			record := s.appender.continueSegment()
+			header := s.appender.continueSegment()
 			switch {
 			case name != "whole or short":
 				if upload.Part = (&PartUpload{Index: id.partIndex, IsLast: name == "last part"}); id.partIndex == 0 {
-					record = s.appender.beginSegment(s.tail, upload)
+					header = s.appender.beginSegment(s.tail, upload)
 				}
-				s.appender.addPart(&record, upload)
+				s.appender.addPart(&header, upload)
 			case s.hasOpenSegment():
-				s.appender.closeParts(&record)
+				s.appender.closeParts(&header)
 			default:
-				record = s.appender.buildWholeEntry(upload)
+				header = s.appender.buildWholeEntry(upload)
 			}
-			next.saveEntry(record)
+			next.saveEntry(header)
 		})
 	}
 }
@@ -123,11 +123,11 @@ func (m *partsModel) takeEpochSteps(takeStep func(name string, apply func(next *
 	// Without a seal, the next epoch knows any prefix of the entries of this one.
 	entries := m.listEntries(m.record.Epoch, 0)
 	for knownCount := range len(entries) + 1 {
-		for _, reason := range []Reason{ReasonRestart, ReasonJump} {
+		for _, reason := range []Reason{ReasonRestart, ReasonForcedFailover} {
 			takeStep(fmt.Sprint(reason, " with ", knownCount), func(next *partsModel, s *stream) {
 				var tail *unsavedEntry
 				if knownCount > 0 {
-					tail = &unsavedEntry{SegmentRecord: entries[knownCount-1]}
+					tail = &unsavedEntry{EntryHeader: entries[knownCount-1]}
 				}
 				s.role, s.tail = roleNone, m.record.Tail
 				s.recoverer.recovery = &recovery{tailReports: map[cluster.NodeID]*tailReport{"owner": {}, "backup": {}}}
@@ -146,7 +146,7 @@ func (m *partsModel) findViolation() string {
 	var newestWhole uint64
 	closedNumbers := make(map[uint64]bool)
 	for index, e := range m.exposed {
-		earlier := slices.DeleteFunc(slices.Clone(m.exposed[:index]), func(other metadata.SegmentRecord) bool { return other.Number != e.Number })
+		earlier := slices.DeleteFunc(slices.Clone(m.exposed[:index]), func(other metadata.EntryHeader) bool { return other.Number != e.Number })
 		switch {
 		case index > 0 && (e.GetPosition() <= m.exposed[index-1].GetPosition() || e.Number < m.exposed[index-1].Number):
 			return "a position or a number decreases"

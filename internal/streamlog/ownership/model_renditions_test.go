@@ -29,14 +29,14 @@ func (m *partsModel) takeRenditionSteps(takeStep func(name string, apply func(ne
 			for _, rendition := range slices.Concat(step.parts, step.wholes) {
 				queueUpload(next, s, rendition, slices.Contains(step.parts, rendition))
 			}
-			record, _ := s.requests.buildMultiplexedEntry(s.requests.queued[0], false)
-			next.saveEntry(record)
+			header, _ := s.requests.buildMultiplexedEntry(s.requests.queued[0], false)
+			next.saveEntry(header)
 		})
 	}
 	if m.tail.Multiplex != nil && m.buildStream(newModelRandom()).hasOpenSegment() {
 		takeStep("close", func(next *partsModel, s *stream) {
-			record, _ := s.requests.buildMultiplexedEntry(nil, true)
-			next.saveEntry(record)
+			header, _ := s.requests.buildMultiplexedEntry(nil, true)
+			next.saveEntry(header)
 		})
 	}
 }
@@ -45,7 +45,7 @@ func (m *partsModel) findRenditionViolation() string {
 	s := m.buildStream(newModelRandom())
 	for _, e := range m.exposed {
 		if closed, found := m.record.FindRange(e.GetPosition()); !m.isLost(e) && (e.Epoch == m.record.Epoch || (found && !closed.Unresolved)) {
-			s.window.addEntry(&entry{SegmentRecord: e, durable: true, saved: true})
+			s.window.addEntry(&entry{EntryHeader: e, durable: true, saved: true})
 		}
 	}
 	for index, e := range m.exposed {
@@ -54,7 +54,7 @@ func (m *partsModel) findRenditionViolation() string {
 		}
 	}
 	for index, name := range []string{"x", "y"} {
-		var previous metadata.SegmentRecord
+		var previous metadata.EntryHeader
 		var newestWhole uint64
 		for _, e := range m.exposed {
 			section, found := e.FindSection(name)
@@ -78,12 +78,12 @@ func (m *partsModel) findRenditionViolation() string {
 	return ""
 }
 
-func (m *partsModel) isLost(e metadata.SegmentRecord) bool {
+func (m *partsModel) isLost(e metadata.EntryHeader) bool {
 	return slices.Contains(m.lostPositions, e.GetPosition())
 }
 
 // findSectionViolation checks section, which follows previous in its rendition.
-func (m *partsModel) findSectionViolation(s *stream, previous, section metadata.SegmentRecord) string {
+func (m *partsModel) findSectionViolation(s *stream, previous, section metadata.EntryHeader) string {
 	isContinued := section.Number == previous.Number
 	if section.Number < previous.Number || (isContinued && (previous.Open == nil || section.EarlierEntryCount != previous.EarlierEntryCount+1)) ||
 		(!isContinued && section.EarlierEntryCount != 0) {

@@ -19,8 +19,8 @@ const (
 	modelServers   = 3
 	maxModelEpoch  = 4
 	maxModelNumber = 3
-	// modelCeiling is the highest number that may be assigned before a jump.
-	modelCeiling = 2
+	// modelReservedLimit is the highest number that may be assigned before a forced failover.
+	modelReservedLimit = 2
 )
 
 type modelRule int
@@ -33,7 +33,7 @@ const (
 	ruleOwnerWritesFirst
 	ruleNoRoleAfterRestart
 	ruleReadBothTails
-	ruleJump
+	ruleForcedFailover
 	ruleFence
 	ruleCheckpointOnDisk
 )
@@ -58,7 +58,7 @@ type modelServer struct {
 	// A takeover closes epoch closing at closingTail. Its partner is prepared once isPrepared.
 	closing, closingTail, partner uint8
 	isPrepared, partnerRestarted  bool
-	isJump                        bool
+	isForcedFailover              bool
 }
 
 type modelState struct {
@@ -131,7 +131,7 @@ func (p model) takeStep(m modelState, isEnabled bool, apply func(m *modelState))
 func (p model) takeSaveSteps(m modelState, id uint8) {
 	s := m.servers[id]
 	number := s.tail + 1
-	if s.epoch == 0 || number > maxModelNumber || (number > modelCeiling && m.epochs[s.epoch].first <= modelCeiling) {
+	if s.epoch == 0 || number > maxModelNumber || (number > modelReservedLimit && m.epochs[s.epoch].first <= modelReservedLimit) {
 		return
 	}
 	entry := newEntrySet(s.epoch, number)
@@ -158,17 +158,17 @@ func (p model) takeTakeoverSteps(m modelState, id uint8) {
 	})
 
 	// A restarted holder reads both disks and copies the longer tail to its own.
-	isWitnessed := current.restarted[0] && current.restarted[1]
-	witnessed := m.servers[current.holders[0]].disk | m.servers[current.holders[1]].disk
+	isObserved := current.restarted[0] && current.restarted[1]
+	observed := m.servers[current.holders[0]].disk | m.servers[current.holders[1]].disk
 	if p.removed == ruleReadBothTails {
-		isWitnessed, witnessed = true, s.disk
+		isObserved, observed = true, s.disk
 	}
 	isRestartedHolder := (current.holders[0] == id && current.restarted[0]) || (current.holders[1] == id && current.restarted[1])
-	p.takeStep(m, isRestartedHolder && isWitnessed && s.epoch == 0 && s.closing == 0 && int(m.epoch) < *modelEpochs, func(m *modelState) {
+	p.takeStep(m, isRestartedHolder && isObserved && s.epoch == 0 && s.closing == 0 && int(m.epoch) < *modelEpochs, func(m *modelState) {
 		server := &m.servers[id]
-		server.closing, server.closingTail, server.isJump = m.epoch, current.first-1, p.removed != ruleJump
+		server.closing, server.closingTail, server.isForcedFailover = m.epoch, current.first-1, p.removed != ruleForcedFailover
 		for number := current.first; number <= maxModelNumber; number++ {
-			if witnessed&newEntrySet(m.epoch, number) != 0 {
+			if observed&newEntrySet(m.epoch, number) != 0 {
 				server.closingTail = number
 			}
 		}
@@ -187,9 +187,9 @@ func (p model) takeTakeoverSteps(m modelState, id uint8) {
 		m.epochs[m.epoch].last = s.closingTail
 		m.epoch++
 		next := modelEpoch{holders: [2]uint8{id, s.partner}, restarted: [2]bool{false, s.partnerRestarted}, first: s.closingTail + 1}
-		if s.isJump {
-			next.first = modelCeiling + 1
-			if current.first > modelCeiling {
+		if s.isForcedFailover {
+			next.first = modelReservedLimit + 1
+			if current.first > modelReservedLimit {
 				next.first = maxModelNumber + 1
 			}
 		}
@@ -307,7 +307,7 @@ func TestModelDetectsRemovedSafetyRules(t *testing.T) {
 	for name, rule := range map[string]modelRule{
 		"seal before the swap": ruleSealBeforeSwap, "keep the unacknowledged tail": ruleKeepTail,
 		"copy the tail before the swap": ruleCopyBeforeSwap, "write on the owner first": ruleOwnerWritesFirst,
-		"no role after a restart": ruleNoRoleAfterRestart, "never trust one restarted holder": ruleReadBothTails, "jump above the ceiling": ruleJump,
+		"no role after a restart": ruleNoRoleAfterRestart, "never trust one restarted holder": ruleReadBothTails, "jump above the reserved limit": ruleForcedFailover,
 		"fence a rolled-back record": ruleFence, "store the checkpoint with each segment": ruleCheckpointOnDisk,
 	} {
 		t.Run(name, func(t *testing.T) {

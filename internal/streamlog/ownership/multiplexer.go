@@ -13,8 +13,8 @@ import (
 // with a distant backup, so the entry advances every rendition that can advance.
 type multiplexer struct {
 	stream *stream
-	// record is the entry. Its Multiplex belongs to the multiplexer.
-	record   metadata.SegmentRecord
+	// header describes the entry. Its Multiplex belongs to the multiplexer.
+	header   metadata.EntryHeader
 	position uint64
 	bodies   [][]byte
 	bodySize int
@@ -32,7 +32,7 @@ func (q *requestQueue) startMultiplexedEntry(first *queuedRequest, isEnding bool
 	})
 }
 
-func (q *requestQueue) buildMultiplexedEntry(first *queuedRequest, isEnding bool) (record metadata.SegmentRecord, body []byte) {
+func (q *requestQueue) buildMultiplexedEntry(first *queuedRequest, isEnding bool) (header metadata.EntryHeader, body []byte) {
 	s := q.stream
 	m := newMultiplexer(s, first)
 	if first != nil {
@@ -41,22 +41,24 @@ func (q *requestQueue) buildMultiplexedEntry(first *queuedRequest, isEnding bool
 			m.offerUpload(request)
 		}
 	}
-	m.closeRenditions(func(index int) bool { return isEnding || s.isRenditionOverdue(*m.record.Multiplex, index) })
+	m.closeRenditions(func(renditionIndex int) bool {
+		return isEnding || s.isRenditionOverdue(*m.header.Multiplex, renditionIndex)
+	})
 	return m.finishEntry(), joinBodies(m.bodies)
 }
 
 func newMultiplexer(s *stream, first *queuedRequest) *multiplexer {
-	m := &multiplexer{stream: s, record: s.tail, position: s.getNextPosition()}
+	m := &multiplexer{stream: s, header: s.tail, position: s.getNextPosition()}
 	if s.tail.BroadcastID == s.record.BroadcastID {
-		m.record.Multiplex = s.getMultiplex().CloneMultiplex()
-		m.record.EarlierEntryCount++
+		m.header.Multiplex = s.getMultiplex().CloneMultiplex()
+		m.header.EarlierEntryCount++
 		return m
 	}
-	m.record.Renditions, m.record.Multiplex = s.requests.getRenditions(&first.Request), &metadata.Multiplex{}
-	for _, rendition := range m.record.Renditions.ListRenditions() {
+	m.header.Renditions, m.header.Multiplex = s.requests.getRenditions(&first.Request), &metadata.Multiplex{}
+	for _, rendition := range m.header.Renditions.ListRenditions() {
 		continued := s.tail.SelectRenditionTail(rendition.Name)
 		continued.RenditionRef = segment.RenditionRef{}
-		m.record.Multiplex.Tails = append(m.record.Multiplex.Tails, continued)
+		m.header.Multiplex.Tails = append(m.header.Multiplex.Tails, continued)
 	}
 	return m
 }
@@ -64,12 +66,12 @@ func newMultiplexer(s *stream, first *queuedRequest) *multiplexer {
 // offerUpload adds request if it is the next upload of its rendition and needs no decision. Otherwise it begins a later entry.
 func (m *multiplexer) offerUpload(request *queuedRequest) {
 	q := &m.stream.requests
-	index, found := m.record.Renditions.FindIndex(request.Rendition)
-	if !found || m.isDecided[index] || request.BroadcastID != m.stream.record.BroadcastID || q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) {
+	renditionIndex, found := m.header.Renditions.FindIndex(request.Rendition)
+	if !found || m.isDecided[renditionIndex] || request.BroadcastID != m.stream.record.BroadcastID || q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) {
 		return
 	}
 	if m.bodySize+len(request.Body) > m.stream.node.maxSegmentBytes || !q.hasCurrentKey(request) || q.raisesBitrate(&request.Request) || q.checkUpload(&request.Request) != nil {
-		m.isDecided[index] = true
+		m.isDecided[renditionIndex] = true
 		return
 	}
 	m.addUpload(request)
@@ -77,29 +79,29 @@ func (m *multiplexer) offerUpload(request *queuedRequest) {
 
 // addUpload gives the rendition of request its section. That has request, unless a lower number must be closed first.
 func (m *multiplexer) addUpload(request *queuedRequest) {
-	q, a, multiplex := &m.stream.requests, &m.stream.appender, m.record.Multiplex
-	index, _ := m.record.Renditions.FindIndex(request.Rendition)
-	if multiplex.FindNextPending(index) == nil {
+	q, a, multiplex := &m.stream.requests, &m.stream.appender, m.header.Multiplex
+	renditionIndex, _ := m.header.Renditions.FindIndex(request.Rendition)
+	if multiplex.FindNextPending(renditionIndex) == nil {
 		if len(multiplex.Pending) >= maxPendingCount {
 			m.closeRenditions(func(other int) bool { return multiplex.IsPending(other, multiplex.Pending[0].Number) })
-			m.isDecided[index] = true
+			m.isDecided[renditionIndex] = true
 			return
 		}
-		if m.maySkipOthersUploads(index, &request.Request) {
-			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.record.Index + 1, Duration: m.estimateDuration(), ContentType: request.ContentType})
+		if m.maySkipOthersUploads(renditionIndex, &request.Request) {
+			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.header.Index + 1, Duration: m.estimateDuration(), ContentType: request.ContentType})
 		} else {
 			m.beginNumber(&request.Request)
 		}
 	}
-	switch next := multiplex.FindNextPending(index); {
+	switch next := multiplex.FindNextPending(renditionIndex); {
 	case request.Index < next.Index: // Another rendition has skipped the index in this entry.
-		m.isDecided[index] = true
+		m.isDecided[renditionIndex] = true
 		return
 	case request.Index > next.Index:
-		m.closeRendition(index)
+		m.closeRendition(renditionIndex)
 		return
 	}
-	section := m.openSection(index, request.ContentType, request.hasDiscontinuity())
+	section := m.openSection(renditionIndex, request.ContentType, request.hasDiscontinuity())
 	if request.Part == nil {
 		a.addWholeSegment(&section, &request.Request)
 		q.assignRequest(request, section)
@@ -110,11 +112,11 @@ func (m *multiplexer) addUpload(request *queuedRequest) {
 	m.addSection(section, bodies...)
 }
 
-// maySkipOthersUploads reports whether upload, of the rendition with index, skips indexes that other renditions may still upload.
+// maySkipOthersUploads reports whether upload, of the rendition with renditionIndex, skips indexes that other renditions may still upload.
 // Those indexes then get numbers. If all renditions are level, the skip is a loss of the whole broadcast.
-func (m *multiplexer) maySkipOthersUploads(index int, upload *Request) bool {
-	multiplex, firstSkipped := m.record.Multiplex, m.record.Index+1
-	if upload.BroadcastID != m.record.BroadcastID || m.stream.getNextNumber() != m.record.Number+1 ||
+func (m *multiplexer) maySkipOthersUploads(renditionIndex int, upload *Request) bool {
+	multiplex, firstSkipped := m.header.Multiplex, m.header.Index+1
+	if upload.BroadcastID != m.header.BroadcastID || m.stream.getNextNumber() != m.header.Number+1 ||
 		upload.Index <= firstSkipped+upload.UnusedIndexCount || upload.Index-firstSkipped > maxSkippedCount {
 		return false
 	}
@@ -123,12 +125,12 @@ func (m *multiplexer) maySkipOthersUploads(index int, upload *Request) bool {
 			return true
 		}
 	}
-	return multiplex.Tails[index].IsGap
+	return multiplex.Tails[renditionIndex].IsGap
 }
 
 // estimateDuration returns the duration of a segment that no rendition has completed.
 func (m *multiplexer) estimateDuration() (duration time.Duration) {
-	for _, tail := range m.record.Multiplex.Tails {
+	for _, tail := range m.header.Multiplex.Tails {
 		if duration = max(duration, tail.Duration); tail.Open != nil {
 			duration = max(duration, tail.Open.PreviousDuration)
 		}
@@ -138,30 +140,30 @@ func (m *multiplexer) estimateDuration() (duration time.Duration) {
 
 // beginNumber makes the next number pending, with the facts that upload determines.
 func (m *multiplexer) beginNumber(upload *Request) {
-	renditions, multiplex := m.record.Renditions, m.record.Multiplex
-	begun := m.stream.appender.beginSegment(m.record, upload)
-	m.record = metadata.SegmentRecord{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index, Multiplex: multiplex}
-	m.record.Renditions, m.record.ContentType, m.record.PeakBitrateBps = renditions, "", 0
+	renditions, multiplex := m.header.Renditions, m.header.Multiplex
+	begun := m.stream.appender.beginSegment(m.header, upload)
+	m.header = metadata.EntryHeader{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index, Multiplex: multiplex}
+	m.header.Renditions, m.header.ContentType, m.header.PeakBitrateBps = renditions, "", 0
 	multiplex.Pending = append(multiplex.Pending, metadata.PendingNumber{
 		Number: begun.Number, Index: begun.Index, StartPosition: m.position, ContentType: begun.ContentType,
 		Discontinuity: begun.Discontinuity, DiscontinuityCount: begun.DiscontinuityCount, ProgramTimeNanos: begun.ProgramTimeNanos,
 	})
 }
 
-// openSection returns the section that continues or begins the next pending number of the rendition with index, without content.
-func (m *multiplexer) openSection(index int, contentType string, hasLostContent bool) metadata.SegmentRecord {
-	previous, pending := m.record.GetRenditionTail(index), m.record.Multiplex.FindNextPending(index)
+// openSection returns the section that continues or begins the next pending number of the rendition with renditionIndex, without content.
+func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLostContent bool) metadata.EntryHeader {
+	previous, pending := m.header.GetRenditionTail(renditionIndex), m.header.Multiplex.FindNextPending(renditionIndex)
 	section := previous
-	if m.record.Multiplex.HasOpenSegment(index) {
+	if m.header.Multiplex.HasOpenSegment(renditionIndex) {
 		section.Parts = nil
 		section.EarlierEntryCount++
 	} else {
-		section = metadata.SegmentRecord{BroadcastID: m.record.BroadcastID, Index: pending.Index, Open: &metadata.OpenSegment{}, Info: segment.Info{
+		section = metadata.EntryHeader{BroadcastID: m.header.BroadcastID, Index: pending.Index, Open: &metadata.OpenSegment{}, Info: segment.Info{
 			Number: pending.Number, PreviousNumber: previous.GetWholeNumber(), ContentType: contentType, RenditionRef: previous.RenditionRef,
 			Discontinuity: pending.Discontinuity, DiscontinuityCount: pending.DiscontinuityCount,
 			FollowsGap: !pending.Discontinuity && (hasLostContent || previous.IsGap || previous.IsClosedShort()),
 			Timeline: segment.Timeline{
-				ProgramTimeNanos: pending.ProgramTimeNanos, SequenceOffset: m.record.SequenceOffset, DurationPeaks: m.record.DurationPeaks,
+				ProgramTimeNanos: pending.ProgramTimeNanos, SequenceOffset: m.header.SequenceOffset, DurationPeaks: m.header.DurationPeaks,
 				WindowStart: m.stream.appender.getWindowStart(),
 			},
 		}}
@@ -172,18 +174,18 @@ func (m *multiplexer) openSection(index int, contentType string, hasLostContent 
 }
 
 // closeRenditions calls closeRendition for each undecided rendition that has a pending number and that isSelected accepts.
-func (m *multiplexer) closeRenditions(isSelected func(index int) bool) {
-	for index := range m.record.Multiplex.Tails {
-		if !m.isDecided[index] && m.record.Multiplex.FindNextPending(index) != nil && isSelected(index) {
-			m.closeRendition(index)
+func (m *multiplexer) closeRenditions(isSelected func(renditionIndex int) bool) {
+	for renditionIndex := range m.header.Multiplex.Tails {
+		if !m.isDecided[renditionIndex] && m.header.Multiplex.FindNextPending(renditionIndex) != nil && isSelected(renditionIndex) {
+			m.closeRendition(renditionIndex)
 		}
 	}
 }
 
-// closeRendition closes the next pending number of the rendition with index with the parts that it has, or as a gap.
-func (m *multiplexer) closeRendition(index int) {
-	previous, pending := m.record.Multiplex.Tails[index], m.record.Multiplex.FindNextPending(index)
-	section := m.openSection(index, pending.ContentType, false)
+// closeRendition closes the next pending number of the rendition with renditionIndex with the parts that it has, or as a gap.
+func (m *multiplexer) closeRendition(renditionIndex int) {
+	previous, pending := m.header.Multiplex.Tails[renditionIndex], m.header.Multiplex.FindNextPending(renditionIndex)
+	section := m.openSection(renditionIndex, pending.ContentType, false)
 	if section.PartCount == 0 {
 		section.IsGap, section.FollowsGap, section.Duration = true, false, pending.Duration
 		if pending.Duration == 0 { // No rendition has content.
@@ -198,9 +200,9 @@ func (m *multiplexer) closeRendition(index int) {
 }
 
 // addSection completes section, whose content is bodies.
-func (m *multiplexer) addSection(section metadata.SegmentRecord, bodies ...[]byte) {
-	index := section.RenditionIndex
-	pending := m.record.Multiplex.FindNextPending(index)
+func (m *multiplexer) addSection(section metadata.EntryHeader, bodies ...[]byte) {
+	renditionIndex := section.RenditionIndex
+	pending := m.header.Multiplex.FindNextPending(renditionIndex)
 	isComplete := section.Open == nil && len(bodies) > 0
 	switch {
 	case pending.IsComplete:
@@ -209,30 +211,30 @@ func (m *multiplexer) addSection(section metadata.SegmentRecord, bodies ...[]byt
 	default:
 		pending.Duration = max(pending.Duration, section.Duration)
 	}
-	if pending.Number == m.record.Number {
-		m.record.Duration = pending.Duration
+	if pending.Number == m.header.Number {
+		m.header.Duration = pending.Duration
 	}
 	if section.Open == nil {
 		// The renditions share their peaks, because the playlists of all need one target duration.
-		m.record.DurationPeaks = m.record.DurationPeaks.AddSegment(m.record.Number, section.Duration)
-		section.DurationPeaks, pending.ClosePosition = m.record.DurationPeaks, cmp.Or(pending.ClosePosition, m.position)
+		m.header.DurationPeaks = m.header.DurationPeaks.AddSegment(m.header.Number, section.Duration)
+		section.DurationPeaks, pending.ClosePosition = m.header.DurationPeaks, cmp.Or(pending.ClosePosition, m.position)
 	}
 	m.bodies, m.bodySize = append(m.bodies, bodies...), m.bodySize+section.GetBodySize()
 	section.RenditionRef = segment.RenditionRef{}
-	m.record.Multiplex.Tails[index], m.isDecided[index] = section, true
+	m.header.Multiplex.Tails[renditionIndex], m.isDecided[renditionIndex] = section, true
 }
 
-func (m *multiplexer) finishEntry() metadata.SegmentRecord {
-	record, multiplex := m.record, m.record.Multiplex
-	record.Epoch, record.PositionOffset, record.WindowStart = m.stream.record.Epoch, m.position-record.Number, record.Number
-	nextNumber := record.Number + 1
+func (m *multiplexer) finishEntry() metadata.EntryHeader {
+	header, multiplex := m.header, m.header.Multiplex
+	header.Epoch, header.PositionOffset, header.WindowStart = m.stream.record.Epoch, m.position-header.Number, header.Number
+	nextNumber := header.Number + 1
 	for _, tail := range multiplex.Tails {
-		record.WindowStart, nextNumber = min(record.WindowStart, tail.WindowStart), min(nextNumber, tail.GetNextNumber())
+		header.WindowStart, nextNumber = min(header.WindowStart, tail.WindowStart), min(nextNumber, tail.GetNextNumber())
 	}
 	if multiplex.Pending = slices.DeleteFunc(multiplex.Pending, func(pending metadata.PendingNumber) bool { return pending.Number < nextNumber }); len(multiplex.Pending) == 0 {
 		multiplex.Pending = nil
 	}
-	return record
+	return header
 }
 
 func joinBodies(bodies [][]byte) []byte {

@@ -39,45 +39,45 @@ func listMutations() []mutation {
 		{"no role after a restart", "stream.go", "record.Backup == s.node.self", "record.Backup.ID == s.node.self.ID", anySafetyViolation},
 		{"never trust one restarted holder", "recoverer.go", "owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn)",
 			"owner != nil || backup != nil", anySafetyViolation},
-		{"jump above the ceiling", "nextrecord.go", "continueAbove(&next, previous.Ceiling)", "", anySafetyViolation},
-		{"continue above the ceiling when no holder testifies", "nextrecord.go", "continueAbove(&next, previous.Ceiling)",
-			"if reason != ReasonJump { continueAbove(&next, previous.Ceiling) }", anySafetyViolation},
-		{"continue above the ceiling after a restart", "nextrecord.go", "continueAbove(&next, previous.Ceiling)",
-			"if reason == ReasonJump { continueAbove(&next, previous.Ceiling) }", anySafetyViolation},
+		{"jump above the reserved limit", "nextrecord.go", "continueAbove(&next, previous.ReservedLimit)", "", anySafetyViolation},
+		{"continue above the reserved limit when no holder testifies", "nextrecord.go", "continueAbove(&next, previous.ReservedLimit)",
+			"if reason != ReasonForcedFailover { continueAbove(&next, previous.ReservedLimit) }", anySafetyViolation},
+		{"continue above the reserved limit after a restart", "nextrecord.go", "continueAbove(&next, previous.ReservedLimit)",
+			"if reason == ReasonForcedFailover { continueAbove(&next, previous.ReservedLimit) }", anySafetyViolation},
 		{"never serve an orphan", "window.go", "if e.durable && e.saved {", "if e.durable {", "two contents|not saved twice"},
 		{"no proofs while isolated", "isolation.go", "return d.isVerified() ||", "return true ||", "false proof|false absence"},
-		{"jump only with a quorum of votes", "recoverer.go", " || !rc.collectStopEvidence().ProvesStop(s.record)", "", "two owners"},
-		{"never jump for one restarted holder alone", "stopproof.go", "len(e.listUnknownHolders(record)) == 0", "len(e.listUnknownHolders(record)) < 2", "two owners"},
+		{"forced failover only with a quorum of votes", "recoverer.go", " || !rc.collectStopEvidence().ProvesStop(s.record)", "", "two owners"},
+		{"no forced failover for one restarted holder alone", "stopproof.go", "len(e.listUnknownHolders(record)) == 0", "len(e.listUnknownHolders(record)) < 2", "two owners"},
 		{"discount the vote of one restarted voter", "stopproof.go", "duplicateCount = 1", "duplicateCount = 0", "two owners"},
 		{"discount a voter that has restarted with a holder's failure domain", "stopproof.go", " || e.RestartedHolders[record.ColocatedVoters[voterID]]", "", "two owners"},
 		{"name one voter of each failure domain", "voters.go", "case isDomainUsed[domain]:", "case false:", "two owners"},
 		{"verify a removal in the swap", "duplicates.go", "next.RemovedHolders = rc.collectStopEvidence().RemovedHolders", "", "two owners"},
-		{"intersect the two quorums", "votes.go", "record.JumpQuorum + 1", "record.JumpQuorum", "two owners"},
-		{"never vote for the pair after a jump", "votes.go", "request.Epoch > cast.closedEpoch", "true", "two owners"},
-		{"vote for a jump only after the pair's votes expire", "votes.go", "timing.GetLater(cast.pairVoteAt, n.startedAt)", "n.startedAt", "two owners"},
+		{"intersect the two quorums", "votes.go", "record.ForcedFailoverQuorum + 1", "record.ForcedFailoverQuorum", "two owners"},
+		{"never vote for the pair after a forced failover", "votes.go", "request.Epoch > cast.closedEpoch", "true", "two owners"},
+		{"vote for a forced failover only after the pair's votes expire", "votes.go", "timing.GetLater(cast.pairVoteAt, n.startedAt)", "n.startedAt", "two owners"},
 		{"no vote of a restarted voter for the pair", "votes.go", "slices.Index(d.stream.record.Voters, voter)",
 			"slices.IndexFunc(d.stream.record.Voters, func(named metadata.Holder) bool { return named.ID == voter.ID })", "two owners"},
-		{"jump only while both leases are expired", "duplicates.go", "[]metadata.Holder{rc.stream.record.Owner, rc.stream.record.Backup}", "[]metadata.Holder{}", "two owners"},
+		{"forced failover only while both leases are expired", "duplicates.go", "[]metadata.Holder{rc.stream.record.Owner, rc.stream.record.Backup}", "[]metadata.Holder{}", "two owners"},
 		{"keep the previous voters until both holders know the next", "voters.go", "s.detector.partnerRevision >= next.Revision", "true", "two owners"},
 		{"date a proof before the append", "proof.go", "validAt = timing.GetEarlier(validAt, s.appender.pending.replicatingAt)", "_ = timing.GetEarlier", "false proof"},
 		{"no 409 for an unresolved range", "requests.go", "if isUnresolved || (", "if (isUnresolved && false) || (", "false rejection"},
-		{"hear both witnesses", "unresolved.go", "len(current.Witnesses) == 0", "true", anySafetyViolation},
-		{"copy a witness's tail before the swap", "coordinator.go", "return s.recoverer.resolution.tail", "return nil", "not saved twice"},
-		{"restore only the assigned bytes", "unresolved.go", " && record.Digest == request.Digest", "", "two contents"},
+		{"hear both witnesses", "unresolved.go", "len(current.UnreportedHolders) == 0", "true", anySafetyViolation},
+		{"copy an unreported holder's tail before the swap", "coordinator.go", "return s.recoverer.resolution.tail", "return nil", "not saved twice"},
+		{"restore only the assigned bytes", "unresolved.go", " && header.Digest == request.Digest", "", "two contents"},
 		{"restore only an unresolved number", "unresolved.go", "assigned.GetPosition() < r.First || ", "", "overlapping ranges"},
 		{"date an activation before its swap", "participant.go", "s.node.startedAt.Add(time.Duration(activate.PreparedNanos))", "s.node.now", "two owners"},
 		{"ask the observers", "unresolved.go", "rc.queryObservers(r)", "", "no progress|record = "},
 		{"store the record's checkpoint with each segment", "disk.go", ", Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint())", "", anySafetyViolation},
 		{"require the checkpoint of each record", "stream.go", "s.node.effects.RequireCheckpoint(record.GetCheckpoint())", "", anySafetyViolation},
-		{"continue a restored record above the floor", "nextrecord.go", "continueAbove(&next, floor)", "", "two contents"},
-		{"restore only a saved tail of an earlier generation", "window.go", " && (e.saved || e.GetPosition() > w.stream.node.numberFloor)", "", "two contents"},
+		{"continue a restored record above the minimum number", "nextrecord.go", "continueAbove(&next, minNumber)", "", "two contents"},
+		{"restore only a saved tail of an earlier generation", "window.go", " && (e.saved || e.GetPosition() > w.stream.node.minNumber)", "", "two contents"},
 		{"repair the segments that a restored record lacks", "retained.go", "!n.CanRetain() ||", "true ||", "not repaired"},
 		{"repair the window", "repair.go", "false, r.listMissing(), 0, 0", "false, nil, 0, 0", "not repaired"},
 		{"never close a segment without a seal", "nextentry.go", " && s.tail.Number >= s.record.FirstNumber", "", anySafetyViolation},
 		{"continue the open segment after a seal", "nextentry.go", "s.tail.Number >= s.record.FirstNumber", "s.tail.Epoch == s.record.Epoch", "two contents|false|early expiry"},
 		{"raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", anySafetyViolation},
 		{"save a part after its predecessor", "parts.go", "uploadID{s.tail.Index, s.tail.PartCount}", "uploadID{s.tail.Index, s.tail.PartCount + 1}", "unmarked gap|two contents"},
-		{"batch only consecutive parts", "parts.go", "request.getUploadID() == uploadID{record.Index, record.PartCount}",
+		{"batch only consecutive parts", "parts.go", "request.getUploadID() == uploadID{header.Index, header.PartCount}",
 			"request.Index == record.Index && request.Part.Index >= record.PartCount", "unmarked gap|two contents"},
 		{"mark the successor of a segment that is closed short", "nextentry.go", "!previous.IsClosedShort() && !upload.hasDiscontinuity()",
 			"true", "unmarked gap"},
@@ -88,11 +88,11 @@ func listMutations() []mutation {
 		{"model: never close a segment without a seal", "nextentry.go", " && s.tail.Number >= s.record.FirstNumber", "", modelViolation},
 		{"model: raise the numbers with the positions", "nextrecord.go", "record.FirstNumber = max(record.FirstNumber, limit+1)", "", modelViolation},
 		{"model: name the newest segment of a resolved range", "proof.go", "number = max(number, r.GetLastWholeNumber())", "", modelViolation},
-		{"model: take down all positions", "takedown.go", "max(record.Ceiling+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
+		{"model: take down all positions", "takedown.go", "max(record.ReservedLimit+1, record.GetFirstPosition()) - 1", "record.FirstNumber", modelViolation},
 		{renditionRulePrefix + "abandon the pending numbers without a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1 || ", "", anySafetyViolation},
 		{renditionRulePrefix + "continue the pending numbers after a seal", "renditions.go", "s.getNextPosition() != s.tail.GetPosition()+1", "s.tail.Epoch != s.record.Epoch", "unmarked gap|no progress"},
 		{renditionRulePrefix + "give each rendition the index of its number", "multiplexer.go", "case request.Index > next.Index:", "case false:", "unaligned renditions"},
-		{renditionRulePrefix + "batch only the parts of one rendition", "parts.go", "request.Rendition == record.GetRenditionName() && ", "", "unaligned renditions|two contents"},
+		{renditionRulePrefix + "batch only the parts of one rendition", "parts.go", "request.Rendition == header.GetRenditionName() && ", "", "unaligned renditions|two contents"},
 		{renditionRulePrefix + "mark the successor of a gap", "multiplexer.go", "hasLostContent || previous.IsGap || previous.IsClosedShort()", "false", "unmarked gap"},
 		{renditionRulePrefix + "match a retry in its own rendition", "requests.go", "w.sections.listSections(number, request.Rendition)", `w.sections.listSections(number, "")`, "false rejection"},
 		{renditionRulePrefix + "never deny a saved part of a pending number", "sections.go", "target.PartIndex < tail.PartCount", "false", "false absence|early expiry"},
@@ -129,7 +129,7 @@ func TestSimulationDetectsRemovedSafetyRules(t *testing.T) {
 	}
 }
 
-// simulateMutant runs the seeded schedules and the scenarios of a jump with source in place of m.file, and
+// simulateMutant runs the seeded schedules and the scenarios of a forced failover with source in place of m.file, and
 // returns the output. A mutant may also break other rules, so the run continues until a report
 // matches m.violation.
 func simulateMutant(t *testing.T, m mutation, source string, scheduleCount int) []byte {
@@ -144,7 +144,7 @@ func simulateMutant(t *testing.T, m mutation, source string, scheduleCount int) 
 			t.Fatal(err)
 		}
 	}
-	tests, skippedTests := "Schedules|AfterAJump", "RenditionSchedules"
+	tests, skippedTests := "Schedules|AfterAForcedFailover", "RenditionSchedules"
 	if violation == modelViolation {
 		tests = "ModelOfParts"
 	} else if strings.HasPrefix(m.rule, renditionRulePrefix) {

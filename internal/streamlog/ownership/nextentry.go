@@ -25,80 +25,80 @@ func (s *stream) hasOpenSegment() bool {
 }
 
 // buildWholeEntry returns the next entry for the upload of a whole segment.
-func (a *appender) buildWholeEntry(upload *Request) metadata.SegmentRecord {
-	record := a.beginSegment(a.stream.tail, upload)
-	a.addWholeSegment(&record, upload)
-	return record
+func (a *appender) buildWholeEntry(upload *Request) metadata.EntryHeader {
+	header := a.beginSegment(a.stream.tail, upload)
+	a.addWholeSegment(&header, upload)
+	return header
 }
 
-// addWholeSegment closes record, which has no content, with that of upload.
-func (a *appender) addWholeSegment(record *metadata.SegmentRecord, upload *Request) {
-	record.Duration, record.Size, record.RequestID = upload.Duration, len(upload.Body), upload.ID
-	a.closeSegment(record, upload.Digest, upload.Checksum)
+// addWholeSegment closes header, which has no content, with that of upload.
+func (a *appender) addWholeSegment(header *metadata.EntryHeader, upload *Request) {
+	header.Duration, header.Size, header.RequestID = upload.Duration, len(upload.Body), upload.ID
+	a.closeSegment(header, upload.Digest, upload.Checksum)
 }
 
 // beginSegment returns the next entry for the segment that upload begins after previous, without content.
-func (a *appender) beginSegment(previous metadata.SegmentRecord, upload *Request) metadata.SegmentRecord {
+func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) metadata.EntryHeader {
 	s := a.stream
 	number := s.getNextNumber()
 	isSameBroadcast := previous.BroadcastID == upload.BroadcastID
 	continues := isSameBroadcast && previous.Index+1+upload.UnusedIndexCount == upload.Index && previous.Number+1 == number &&
 		!previous.IsClosedShort() && !upload.hasDiscontinuity()
-	record := metadata.SegmentRecord{
+	header := metadata.EntryHeader{
 		Info:  segment.Info{Number: number, PreviousNumber: previous.GetWholeNumber(), Discontinuity: !continues && number > 1, ContentType: upload.ContentType},
 		Epoch: s.record.Epoch, PositionOffset: s.getNextPosition() - number, BroadcastID: upload.BroadcastID, Index: upload.Index,
 		Open: &metadata.OpenSegment{},
 	}
-	record.Timeline = a.beginTimeline(previous.Info, record.Info, upload.Duration)
-	continuePeakBitrate(&record, previous)
-	record.DiscontinuityCount = countDiscontinuities(previous.Info, record.Info)
-	return record
+	header.Timeline = a.beginTimeline(previous.Info, header.Info, upload.Duration)
+	continuePeakBitrate(&header, previous)
+	header.DiscontinuityCount = countDiscontinuities(previous.Info, header.Info)
+	return header
 }
 
 // continuePeakBitrate gives begun, which has no content, the measurements of previous in the same broadcast.
-func continuePeakBitrate(begun *metadata.SegmentRecord, previous metadata.SegmentRecord) {
+func continuePeakBitrate(begun *metadata.EntryHeader, previous metadata.EntryHeader) {
 	if previous.BroadcastID == begun.BroadcastID {
 		begun.PeakBitrateBps, begun.Open.PreviousSize, begun.Open.PreviousDuration = previous.PeakBitrateBps, previous.Size, previous.Duration
 	}
 }
 
 // continueSegment returns the next entry for the open segment, without content.
-func (a *appender) continueSegment() metadata.SegmentRecord {
-	record := a.stream.tail
-	record.Epoch, record.Parts = a.stream.record.Epoch, nil
-	record.PositionOffset++
-	record.EarlierEntryCount++
-	return record
+func (a *appender) continueSegment() metadata.EntryHeader {
+	header := a.stream.tail
+	header.Epoch, header.Parts = a.stream.record.Epoch, nil
+	header.PositionOffset++
+	header.EarlierEntryCount++
+	return header
 }
 
-// addPart extends record, which is open, by the next part.
-func (a *appender) addPart(record *metadata.SegmentRecord, upload *Request) {
-	open := *record.Open
+// addPart extends header, which is open, by the next part.
+func (a *appender) addPart(header *metadata.EntryHeader, upload *Request) {
+	open := *header.Open
 	open.Hash = open.Hash.AppendBytes(upload.Body)
-	record.Open = &open
-	record.Parts = append(record.Parts, metadata.PartRecord{RequestID: upload.ID, PartInfo: segment.PartInfo{
-		Index: record.PartCount, Duration: upload.Duration, Size: len(upload.Body), Digest: upload.Digest,
+	header.Open = &open
+	header.Parts = append(header.Parts, metadata.PartRecord{RequestID: upload.ID, PartInfo: segment.PartInfo{
+		Index: header.PartCount, Duration: upload.Duration, Size: len(upload.Body), Digest: upload.Digest,
 		IsIndependent: upload.Part.IsIndependent, IsLast: upload.Part.IsLast,
 	}})
-	record.PartCount++
-	record.Duration += upload.Duration
-	record.Size += len(upload.Body)
+	header.PartCount++
+	header.Duration += upload.Duration
+	header.Size += len(upload.Body)
 	if upload.Part.IsLast {
-		a.closeParts(record)
+		a.closeParts(header)
 	}
 }
 
-// closeParts closes the segment of record with the parts that it has.
-func (a *appender) closeParts(record *metadata.SegmentRecord) {
-	digest, checksum := record.Open.Hash.ComputeSums()
-	a.closeSegment(record, digest, checksum)
+// closeParts closes the segment of header with the parts that it has.
+func (a *appender) closeParts(header *metadata.EntryHeader) {
+	digest, checksum := header.Open.Hash.ComputeSums()
+	a.closeSegment(header, digest, checksum)
 }
 
-func (a *appender) closeSegment(record *metadata.SegmentRecord, digest segment.Digest, checksum segment.Checksum) {
-	previous := segment.Info{Size: record.Open.PreviousSize, Duration: record.Open.PreviousDuration}
-	record.PeakBitrateBps = max(record.PeakBitrateBps, computeBitrate(previous, record.Info))
-	record.DurationPeaks, record.WindowStart = record.DurationPeaks.AddSegment(record.Number, record.Duration), a.getWindowStart()
-	record.Digest, record.Checksum, record.Open = digest, checksum, nil
+func (a *appender) closeSegment(header *metadata.EntryHeader, digest segment.Digest, checksum segment.Checksum) {
+	previous := segment.Info{Size: header.Open.PreviousSize, Duration: header.Open.PreviousDuration}
+	header.PeakBitrateBps = max(header.PeakBitrateBps, computeBitrate(previous, header.Info))
+	header.DurationPeaks, header.WindowStart = header.DurationPeaks.AddSegment(header.Number, header.Duration), a.getWindowStart()
+	header.Digest, header.Checksum, header.Open = digest, checksum, nil
 }
 
 // closeShort starts the entry that closes the open segment before its last part. It has no body.
@@ -107,7 +107,7 @@ func (a *appender) closeShort() {
 		a.stream.requests.startMultiplexedEntry(nil, true)
 		return
 	}
-	record := a.continueSegment()
-	a.closeParts(&record)
-	a.startEntry(record, nil)
+	header := a.continueSegment()
+	a.closeParts(&header)
+	a.startEntry(header, nil)
 }

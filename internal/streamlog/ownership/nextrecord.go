@@ -19,11 +19,11 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
 	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
 	voters := s.node.voters.getVoters(co.transition.roster, owner.ID, backup.ID)
-	next.Voters, next.JumpQuorum, next.ColocatedVoters = voters.processes, countJumpQuorum(len(voters.processes)), voters.colocated
-	next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
+	next.Voters, next.ForcedFailoverQuorum, next.ColocatedVoters = voters.processes, countForcedFailoverQuorum(len(voters.processes)), voters.colocated
+	next.PreviousVoters, next.PreviousForcedFailoverQuorum = nil, 0
 	s.recoverer.addStopConditions(reason, &next)
 	if unsaved != nil && reason != ReasonResolve {
-		next.Tail = unsaved.SegmentRecord
+		next.Tail = unsaved.EntryHeader
 	}
 	next.IdleTime = s.activity.getIdleTime(reason, next.Tail)
 	next.OverdueSinceNanos = s.node.encodeWallTime(s.activity.findOverdueSince(reason))
@@ -38,18 +38,18 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	}
 	// Disks may be rolled back, so only a seal in memory proves that higher positions are unused.
 	if s.recoverer.recovery != nil && previous.BroadcastID != "" {
-		if reason == ReasonJump {
+		if reason == ReasonForcedFailover {
 			next.Ranges = append(next.Ranges, s.recoverer.buildUnresolvedRange(unused))
 			endBroadcast(&next) // Its new uploads cannot be told from retries.
 		}
-		continueAbove(&next, previous.Ceiling)
+		continueAbove(&next, previous.ReservedLimit)
 	}
-	floor := s.node.numberFloor // A restored record may be older than the lost ones.
-	next.Epoch = max(next.Epoch, floor+1)
-	continueAbove(&next, floor)
+	minNumber := s.node.minNumber // A restored record may be older than the lost ones.
+	next.Epoch = max(next.Epoch, minNumber+1)
+	continueAbove(&next, minNumber)
 	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
 	if next.IsUnsealed = s.recoverer.recovery != nil || s.isUnassigned(); next.IsUnsealed {
-		continueAbove(&next, previous.ColdStartFloor)
+		continueAbove(&next, previous.ColdStartMinimum)
 	}
 
 	duration := next.Tail.Duration
@@ -69,7 +69,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 		}
 	}
 	if next.BroadcastID != "" {
-		next.Ceiling = max(next.Ceiling, next.GetFirstPosition()+min(countReservedPositions(duration), maxReservedCount))
+		next.ReservedLimit = max(next.ReservedLimit, next.GetFirstPosition()+min(countReservedPositions(duration), maxReservedCount))
 	}
 
 	if s.isNamedIn(previous) { // Another server knows of no retried upload.

@@ -18,7 +18,7 @@ import (
 // Membership is the non-blocking view of the metadata store.
 type Membership interface {
 	cluster.RosterSource
-	// GetLastContact returns when this process sent the last confirmed renewal of its lease, which lasts at least jumpDelay.
+	// GetLastContact returns when this process sent the last confirmed renewal of its lease, which lasts at least forcedFailoverDelay.
 	GetLastContact() time.Time
 }
 
@@ -79,8 +79,8 @@ type Node struct {
 	ballots              map[string]ballot // By stream.
 	loopback             []envelope        // Messages to this server, handled at the end of each event.
 	fetchCount           int               // Repair fetches in flight.
-	// numberFloor bounds the positions of earlier generations, whose saved entries are in retainedEntries.
-	numberFloor     uint64
+	// minNumber bounds the positions of earlier generations, whose saved entries are in retainedEntries.
+	minNumber       uint64
 	retainedEntries map[streamPosition]*entry
 	// retainedSegments has the newest entry that retainedEntries has had of each segment.
 	retainedSegments map[streamNumber]*entry
@@ -122,23 +122,23 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 	}
-	var receipts []func()
+	var commitMarkers []func()
 	for _, stored := range options.Entries {
 		var header logpb.StoredSegment
 		if err := proto.Unmarshal(stored.Metadata, &header); err != nil {
 			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
 		}
-		if stored.Epoch == receiptEpoch {
-			receipts = append(receipts, func() {
-				n.openStream(stored.Stream).window.restoreReceipt(entryKey{header.Segment.GetEpoch(), stored.Number})
+		if stored.Epoch == commitMarkerEpoch {
+			commitMarkers = append(commitMarkers, func() {
+				n.openStream(stored.Stream).window.restoreCommitMarker(entryKey{header.Segment.GetEpoch(), stored.Number})
 			})
 			continue
 		}
 		n.openStream(stored.Stream).window.restoreEntry(&header, stored)
 		n.effects.RequireCheckpoint(logpb.DecodeCheckpoint(header.Checkpoint))
 	}
-	for _, restoreReceipt := range receipts {
-		restoreReceipt()
+	for _, restoreCommitMarker := range commitMarkers {
+		restoreCommitMarker()
 	}
 	for _, held := range options.HeldStreams {
 		if s := n.streamsByName[held.Record.Stream]; s != nil {
@@ -198,8 +198,8 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payl
 	case *logpb.Message_AssignmentQuery:
 		n.handleAssignmentQuery(from, message.Stream, kind.AssignmentQuery)
 		return nil
-	case *logpb.Message_JumpVoteRequest:
-		n.handleJumpVoteRequest(from, message.Stream, kind.JumpVoteRequest)
+	case *logpb.Message_ForcedFailoverVoteRequest:
+		n.handleForcedFailoverVoteRequest(from, message.Stream, kind.ForcedFailoverVoteRequest)
 		return nil
 	}
 	s := n.openStream(message.Stream)
@@ -220,8 +220,8 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payl
 		s.participant.handleTailQuery(from, kind.TailQuery)
 	case *logpb.Message_TailReport:
 		s.recoverer.handleTailReport(from, kind.TailReport, payload)
-	case *logpb.Message_JumpVote:
-		s.recoverer.handleJumpVote(from, kind.JumpVote)
+	case *logpb.Message_ForcedFailoverVote:
+		s.recoverer.handleForcedFailoverVote(from, kind.ForcedFailoverVote)
 	case *logpb.Message_Fetch:
 		s.repair.handleFetch(from, kind.Fetch)
 	case *logpb.Message_Fetched:

@@ -58,20 +58,20 @@ func TestOverdueBroadcastCanResumeAfterAFailureThatOutlastsItsTimeout(t *testing
 	}
 }
 
-// jumpPastHolders lets another server close the epoch, while interrupt keeps both holders away.
-func (sim *simulation) jumpPastHolders(t *testing.T, interrupt func(*server)) {
+// forceFailoverPastHolders lets another server close the epoch, while interrupt keeps both holders away.
+func (sim *simulation) forceFailoverPastHolders(t *testing.T, interrupt func(*server)) {
 	t.Helper()
-	jumpCount, survivor := sim.reasonCounts[ownership.ReasonJump], sim.listOtherServers(sim.listHolders()...)[0]
+	forcedFailoverCount, survivor := sim.reasonCounts[ownership.ReasonForcedFailover], sim.listOtherServers(sim.listHolders()...)[0]
 	for _, holder := range sim.listHolders() {
 		interrupt(holder)
 	}
 	survivor.node.InspectStream(sim.now, streamName)
-	if sim.runFor(20 * time.Second); sim.reasonCounts[ownership.ReasonJump] != jumpCount+1 {
-		t.Fatalf("record = %+v, expected a jump", sim.record)
+	if sim.runFor(20 * time.Second); sim.reasonCounts[ownership.ReasonForcedFailover] != forcedFailoverCount+1 {
+		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 }
 
-func TestWitnessOfAJumpReportsTheIdleTime(t *testing.T) {
+func TestFormerHolderOfAForcedFailoverReportsTheIdleTime(t *testing.T) {
 	for name, interrupt := range map[string]func(*server){
 		"crash": func(s *server) { s.killProcess(25 * time.Second) },
 		"pause": func(s *server) { s.pausedUntil = s.sim.now.Add(25 * time.Second) },
@@ -80,16 +80,16 @@ func TestWitnessOfAJumpReportsTheIdleTime(t *testing.T) {
 			sim := startIdleBroadcast(t)
 			uploadedAt := sim.now
 			sim.runFor(40 * time.Second)
-			sim.jumpPastHolders(t, interrupt)
+			sim.forceFailoverPastHolders(t, interrupt)
 			sim.expectEndWithin(t, uploadedAt, 2*time.Second)
 		})
 	}
 }
 
-func TestWitnessOfAJumpDoesNotEndTheNextBroadcast(t *testing.T) {
+func TestFormerHolderOfAForcedFailoverDoesNotEndTheNextBroadcast(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.runFor(60 * time.Second)
-	sim.jumpPastHolders(t, func(s *server) { s.killProcess(40 * time.Second) })
+	sim.forceFailoverPastHolders(t, func(s *server) { s.killProcess(40 * time.Second) })
 	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("b", 0)))
 	sim.expectEndWithin(t, sim.now, 2*time.Second)
 }
@@ -122,21 +122,21 @@ func TestAbandonedBroadcastEndsInTimeAfterTheLossOfBothHolders(t *testing.T) {
 		sim.runFor(time.Second)
 	}
 	if sim.requireNoViolation(t); slices.Contains(holders, sim.listHolders()[0]) {
-		t.Fatal("the owner is a lost holder, expected a jump")
+		t.Fatal("the owner is a lost holder, expected a forced failover")
 	}
 	if sim.record.Live {
 		t.Error("the broadcast is live 105 s after its upload, expected its end")
 	}
 }
 
-func TestBroadcastThatHasResumedGetsAWholeTimeoutAfterAJump(t *testing.T) {
+func TestBroadcastThatHasResumedGetsAWholeTimeoutAfterAForcedFailover(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.runFor(time.Minute)
 	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
 	sim.runFor(time.Second)
-	sim.jumpPastHolders(t, func(s *server) { s.killProcess(time.Hour) })
+	sim.forceFailoverPastHolders(t, func(s *server) { s.killProcess(time.Hour) })
 	if sim.runFor(75 * time.Second); !sim.record.Live {
-		t.Error("the broadcast has ended 95 s after the loss of its holders, expected 90 s from the jump")
+		t.Error("the broadcast has ended 95 s after the loss of its holders, expected 90 s from the forced failover")
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 type participant struct {
 	stream *stream
 
-	pendingPrepares []owedPrepare
+	pendingPrepares []pendingPrepare
 	// Until awaitEpochUntil the record is polled for the successor of closingEpoch, because a
 	// coordinator may die right after its swap.
 	closingEpoch    uint64
@@ -27,8 +27,8 @@ func (p *participant) enterEpoch() {
 	}
 }
 
-// owedPrepare is a Prepare that is answered once its tail is durable.
-type owedPrepare struct {
+// pendingPrepare is a Prepare that is answered once its tail is durable.
+type pendingPrepare struct {
 	coordinator cluster.NodeID
 	tail        entryKey
 }
@@ -47,28 +47,28 @@ func (p *participant) handlePrepare(from cluster.NodeID, prepare *logpb.Prepare,
 		tailKey, tail.holderEpoch = tail.getKey(), prepare.Epoch+1
 		s.window.storeEntry(tail, body)
 	}
-	if owed := (owedPrepare{from, tailKey}); !slices.Contains(p.pendingPrepares, owed) {
-		p.pendingPrepares = append(p.pendingPrepares, owed)
+	if pending := (pendingPrepare{from, tailKey}); !slices.Contains(p.pendingPrepares, pending) {
+		p.pendingPrepares = append(p.pendingPrepares, pending)
 	}
 }
 
 func (p *participant) answerPrepares() {
 	s := p.stream
-	p.pendingPrepares = slices.DeleteFunc(p.pendingPrepares, func(owed owedPrepare) bool {
-		stored := s.window.entries[owed.tail]
+	p.pendingPrepares = slices.DeleteFunc(p.pendingPrepares, func(pending pendingPrepare) bool {
+		stored := s.window.entries[pending.tail]
 		if stored != nil && stored.isWriting {
 			return false
 		}
-		isTailLost := !stored.isIntact() && owed.tail.position > s.window.expiredThrough
+		isTailLost := !stored.isIntact() && pending.tail.position > s.window.expiredThrough
 		prepared := &logpb.Prepared{
 			Refused:      !s.node.canHold() || isTailLost,
 			BootId:       uint64(s.node.self.BootID),
 			StateId:      s.stateID,
-			TailEpoch:    owed.tail.epoch,
-			TailPosition: owed.tail.position,
+			TailEpoch:    pending.tail.epoch,
+			TailPosition: pending.tail.position,
 			SentNanos:    int64(s.node.now.Sub(s.node.startedAt)),
 		}
-		s.sendMessage(owed.coordinator, &logpb.Message{Kind: &logpb.Message_Prepared{Prepared: prepared}}, nil)
+		s.sendMessage(pending.coordinator, &logpb.Message{Kind: &logpb.Message_Prepared{Prepared: prepared}}, nil)
 		return true
 	})
 }
@@ -110,7 +110,7 @@ func (p *participant) handleTailQuery(from cluster.NodeID, tailQuery *logpb.Tail
 		answer.HasEntries = answer.HasEntries && !s.window.hasOmittedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
 	}
 	if newest != nil {
-		if answer.Newest = logpb.EncodeSegment(newest.SegmentRecord); !newest.isIntact() {
+		if answer.Newest = logpb.EncodeSegment(newest.EntryHeader); !newest.isIntact() {
 			answer.StateId = 0 // The coordinator must send the tail again.
 		}
 	}

@@ -61,7 +61,7 @@ func (r *Request) describeUpload() string {
 	return description
 }
 
-func getLastUploadID(saved metadata.SegmentRecord) uploadID {
+func getLastUploadID(saved metadata.EntryHeader) uploadID {
 	return uploadID{saved.Index, max(saved.PartCount-1, 0)}
 }
 
@@ -106,13 +106,13 @@ func (q *requestQueue) awaitsPredecessor(request *Request) bool {
 }
 
 // findFirstReady returns the index of the first queued request that others must wait for, or -1. A saved part
-// waits for its receipt without delaying the next entry, so both writes can share a sync.
+// waits for its commit marker without delaying the next entry, so both writes can share a sync.
 func (q *requestQueue) findFirstReady() int {
 	s := q.stream
 	return slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
 		isSaved := request.assigned.epoch == s.tail.Epoch && request.assigned != entryKey{} && request.assigned.position <= s.tail.GetPosition()
-		awaitsReceipt := request.Part != nil && isSaved && s.role == roleOwner && s.appender.receiptWriteCount > 0
-		return !awaitsReceipt && !q.awaitsPredecessor(&request.Request)
+		awaitsCommitMarker := request.Part != nil && isSaved && s.role == roleOwner && s.appender.commitMarkerWriteCount > 0
+		return !awaitsCommitMarker && !q.awaitsPredecessor(&request.Request)
 	})
 }
 
@@ -145,35 +145,35 @@ func (q *requestQueue) checkSegmentLimits(open segment.Info, part *Request) *api
 // could not keep up with a distant backup.
 func (q *requestQueue) startParts(first *queuedRequest) {
 	a := &q.stream.appender
-	record := a.continueSegment()
+	header := a.continueSegment()
 	if first.Part.Index == 0 {
-		record = a.beginSegment(q.stream.tail, &first.Request)
+		header = a.beginSegment(q.stream.tail, &first.Request)
 	}
-	bodies := q.addParts(&record, first, q.stream.node.maxSegmentBytes)
-	a.startEntry(record, joinBodies(bodies))
+	bodies := q.addParts(&header, first, q.stream.node.maxSegmentBytes)
+	a.startEntry(header, joinBodies(bodies))
 }
 
-// addParts extends record by first, and by its queued successors up to maxBytes in all. It returns their bodies.
-func (q *requestQueue) addParts(record *metadata.SegmentRecord, first *queuedRequest, maxBytes int) (bodies [][]byte) {
-	for next := first; next != nil && (next == first || len(next.Body) <= maxBytes); next = q.findNextPart(*record) {
-		q.stream.appender.addPart(record, &next.Request)
-		q.assignRequest(next, *record)
+// addParts extends header by first, and by its queued successors up to maxBytes in all. It returns their bodies.
+func (q *requestQueue) addParts(header *metadata.EntryHeader, first *queuedRequest, maxBytes int) (bodies [][]byte) {
+	for next := first; next != nil && (next == first || len(next.Body) <= maxBytes); next = q.findNextPart(*header) {
+		q.stream.appender.addPart(header, &next.Request)
+		q.assignRequest(next, *header)
 		bodies, maxBytes = append(bodies, next.Body), maxBytes-len(next.Body)
 	}
 	return bodies
 }
 
-// findNextPart returns the queued request that can extend record, or nil. One that needs a decision begins the next entry.
-func (q *requestQueue) findNextPart(record metadata.SegmentRecord) *queuedRequest {
+// findNextPart returns the queued request that can extend header, or nil. One that needs a decision begins the next entry.
+func (q *requestQueue) findNextPart(header metadata.EntryHeader) *queuedRequest {
 	index := slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
-		return request.BroadcastID == record.BroadcastID && request.Rendition == record.GetRenditionName() && request.Part != nil &&
-			request.getUploadID() == uploadID{record.Index, record.PartCount}
+		return request.BroadcastID == header.BroadcastID && request.Rendition == header.GetRenditionName() && request.Part != nil &&
+			request.getUploadID() == uploadID{header.Index, header.PartCount}
 	})
-	if index < 0 || record.Open == nil {
+	if index < 0 || header.Open == nil {
 		return nil
 	}
 	next := q.queued[index]
-	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(record.Info, &next.Request), q.checkRates(&next.Request)) != nil {
+	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(header.Info, &next.Request), q.checkRates(&next.Request)) != nil {
 		return nil
 	}
 	return next

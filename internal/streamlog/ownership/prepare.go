@@ -70,7 +70,7 @@ func (co *coordinator) sendPrepare(to cluster.NodeID, tail *unsavedEntry) {
 	prepare := &logpb.Prepare{Epoch: s.record.Epoch}
 	var body []byte
 	if tail != nil {
-		prepare.Tail, body = logpb.EncodeSegment(tail.SegmentRecord), tail.body
+		prepare.Tail, body = logpb.EncodeSegment(tail.EntryHeader), tail.body
 		prepare.TailAgeNanos = int64(s.node.now.Sub(tail.replicatingAt))
 	}
 	s.sendMessage(to, &logpb.Message{Kind: &logpb.Message_Prepare{Prepare: prepare}}, body)
@@ -92,7 +92,7 @@ func (co *coordinator) warmConnection(to cluster.NodeID) {
 func (co *coordinator) handlePrepared(from cluster.NodeID, prepared *logpb.Prepared) {
 	s := co.stream
 	if r := s.recoverer.recovery; r != nil && r.tailReports[from] == nil && !r.unreadableTails[from] && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
-		r.silentSince = s.node.now // Its tail report will follow.
+		r.unresponsiveSince = s.node.now // Its tail report will follow.
 	}
 	if co.transition == nil {
 		return

@@ -10,7 +10,7 @@ import (
 )
 
 // proveByPartner issues a proof if the partner had not sealed the epoch at validAt. Every later
-// epoch needs a seal on one of the two holders, or a jump.
+// epoch needs a seal on one of the two holders, or a forced failover.
 func (d *failureDetector) proveByPartner(validAt time.Time) {
 	if d.stream.isOpen() && d.isTrusted() {
 		d.publishProof(validAt)
@@ -31,16 +31,16 @@ func (d *failureDetector) proveByRecord(validAt time.Time) {
 func (d *failureDetector) publishProof(validAt time.Time) {
 	s := d.stream
 	d.provedAt = timing.GetLater(d.provedAt, validAt)
-	for index := range max(s.tail.Renditions.GetCount(), 1) {
-		d.publishRenditionProof(index, validAt)
+	for renditionIndex := range max(s.tail.Renditions.GetCount(), 1) {
+		d.publishRenditionProof(renditionIndex, validAt)
 	}
 }
 
-// publishRenditionProof is publishProof for the rendition with index.
-func (d *failureDetector) publishRenditionProof(index int, validAt time.Time) {
+// publishRenditionProof is publishProof for the rendition with renditionIndex.
+func (d *failureDetector) publishRenditionProof(renditionIndex int, validAt time.Time) {
 	s := d.stream
-	tail := s.tail.GetRenditionTail(index)
-	newestNumber, isKnown := findNewestWholeNumber(s.record, s.tail, index)
+	tail := s.tail.GetRenditionTail(renditionIndex)
+	newestNumber, isKnown := findNewestWholeNumber(s.record, s.tail, renditionIndex)
 	if !isKnown {
 		return
 	}
@@ -49,17 +49,17 @@ func (d *failureDetector) publishRenditionProof(index int, validAt time.Time) {
 		RenditionRef: tail.RenditionRef,
 		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
 	}
-	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(index)) {
+	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(renditionIndex)) {
 		proof.OpenNumber, proof.OpenPartCount = tail.Number, tail.PartCount
 	}
 	s.node.effects.PublishProof(location, proof)
 }
 
-// findNewestWholeNumber returns the number of the newest closed segment in the rendition with index of a log that ends with tail.
-// If a jump precedes an open tail, that segment may be in the range of the jump, and so be newer than the tail's PreviousNumber.
+// findNewestWholeNumber returns the number of the newest closed segment in the rendition with renditionIndex of a log that ends with tail.
+// If a forced failover precedes an open tail, that segment may be in the range of the forced failover, and so be newer than the tail's PreviousNumber.
 // The record does not tell which renditions have closed the last numbers of such a range.
-func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.SegmentRecord, index int) (number uint64, isKnown bool) {
-	number = tail.GetRenditionTail(index).GetWholeNumber()
+func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.EntryHeader, renditionIndex int) (number uint64, isKnown bool) {
+	number = tail.GetRenditionTail(renditionIndex).GetWholeNumber()
 	for _, r := range record.Ranges {
 		if !r.Unresolved && !r.HasRenditions && r.GetLastWholeNumber() >= r.GetFirstNumber() {
 			number = max(number, r.GetLastWholeNumber())

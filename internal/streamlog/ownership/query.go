@@ -26,7 +26,7 @@ func ClassifyTarget(record metadata.StreamRecord, target Target) error {
 	switch {
 	case target.Number == 0 || isAbsent(record, target):
 		return segment.ErrExpired
-	case target.Number >= record.FirstNumber && (record.BroadcastID == "" || target.Number > record.Ceiling):
+	case target.Number >= record.FirstNumber && (record.BroadcastID == "" || target.Number > record.ReservedLimit):
 		return segment.ErrNotSaved
 	}
 	return nil
@@ -113,10 +113,10 @@ func (s *stream) isAboveTail(target Target) bool {
 func newStoredResponse(now time.Time, stored segmentEntries) *logpb.ReadResponse {
 	newest := stored.getNewest()
 	response := &logpb.ReadResponse{
-		Status: logpb.ReadStatus_READ_STATUS_STORED, Segment: logpb.EncodeSegment(newest.SegmentRecord), AgeNanos: int64(now.Sub(newest.savedAt)),
+		Status: logpb.ReadStatus_READ_STATUS_STORED, Segment: logpb.EncodeSegment(newest.EntryHeader), AgeNanos: int64(now.Sub(newest.savedAt)),
 	}
 	for _, earlier := range stored[:len(stored)-1] {
-		response.EarlierEntries = append(response.EarlierEntries, logpb.EncodeSegment(earlier.SegmentRecord))
+		response.EarlierEntries = append(response.EarlierEntries, logpb.EncodeSegment(earlier.EntryHeader))
 	}
 	return response
 }
@@ -148,7 +148,7 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool, sel
 			intact = s.window.sections.listSections(number, selector).deleteDamaged()
 		}
 		if intact.isWhole() {
-			closing := intact.getNewest().SegmentRecord
+			closing := intact.getNewest().EntryHeader
 			closing.Parts = nil
 			response.Segments = append(response.Segments, logpb.EncodeSegment(closing))
 		}

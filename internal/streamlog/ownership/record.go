@@ -29,7 +29,7 @@ type recordAccess struct {
 
 type swapAttempt struct {
 	startedAt time.Time
-	// reason is reasonNone for a change of the ceiling.
+	// reason is reasonNone for a change of the reserved limit.
 	reason   Reason
 	previous metadata.StreamRecord
 	prepared []*candidate
@@ -57,7 +57,7 @@ func (ra *recordAccess) ensureRecentRecord() bool {
 func (ra *recordAccess) advanceRead() {
 	s := ra.stream
 	now := s.node.now
-	if s.role != roleNone && !ra.reading && ra.swap == nil && now.Sub(s.detector.silentSince) > 2*silenceTimeout {
+	if s.role != roleNone && !ra.reading && ra.swap == nil && now.Sub(s.detector.unresponsiveSince) > 2*silenceTimeout {
 		ra.scheduleRead(pingInterval) // While a damped takeover waits, the record gives the proofs.
 	}
 	if now.Before(s.participant.awaitEpochUntil) {
@@ -144,9 +144,11 @@ func (ra *recordAccess) handleMetadataError() {
 	ra.answeredAt = time.Time{}
 	ra.requestRead()
 	if s.recoverer.recovery != nil {
-		s.recoverer.recovery.silentSince = s.node.now // This server may be the one that is cut off.
+		s.recoverer.recovery.unresponsiveSince = s.node.now // This server may be the one that is partitioned.
 	}
 }
 
 // IsFailure reports whether an epoch that starts for r replaces a failed holder.
-func (r Reason) IsFailure() bool { return r == ReasonFailover || r == ReasonRestart || r == ReasonJump }
+func (r Reason) IsFailure() bool {
+	return r == ReasonFailover || r == ReasonRestart || r == ReasonForcedFailover
+}

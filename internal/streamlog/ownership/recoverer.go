@@ -13,13 +13,13 @@ import (
 // inspectionTime is how long one call of Node.InspectStream keeps a recovery going while a holder answers.
 const inspectionTime = 3 * time.Second
 
-// recoverer closes an epoch that no holder can seal, and resolves the ranges that a jump has left.
+// recoverer closes an epoch that no holder can seal, and resolves the ranges that a forced failover has left.
 type recoverer struct {
 	stream *stream
 
-	recovery           *recovery   // Nil unless this server tries to close the epoch.
-	resolution         *resolution // Nil until a witness or a retried upload extends the known tail of an unresolved range.
-	nextWitnessQueryAt time.Time
+	recovery        *recovery   // Nil unless this server tries to close the epoch.
+	resolution      *resolution // Nil until an unreported holder or a retried upload extends the known tail of an unresolved range.
+	nextTailQueryAt time.Time
 	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
 	unresolvedSince map[uint64]time.Time
 	inspectUntil    time.Time
@@ -27,7 +27,7 @@ type recoverer struct {
 }
 
 func (rc *recoverer) enterEpoch(previous metadata.StreamRecord) {
-	rc.recovery, rc.resolution, rc.nextWitnessQueryAt = nil, nil, time.Time{}
+	rc.recovery, rc.resolution, rc.nextTailQueryAt = nil, nil, time.Time{}
 	rc.dateUnresolvedRanges()
 	if rc.stream.role == roleNone && previous.Revision != 0 {
 		rc.nextInspectAt = rc.stream.node.now.Add(recordRecheckDelay)
@@ -41,16 +41,16 @@ type recovery struct {
 	tailReports map[cluster.NodeID]*tailReport
 	// unreadableTails has the restarted holders whose report has lacked its body.
 	unreadableTails map[cluster.NodeID]bool
-	// silentSince is the last sign of a holder that has not restarted.
-	silentSince time.Time
-	nextAskAt   time.Time
+	// unresponsiveSince is the last sign of a holder that has not restarted.
+	unresponsiveSince time.Time
+	nextAskAt         time.Time
 	// hasStopProof is true once a tail report has proved the end of a holder.
 	hasStopProof bool
 	answered     bool // A holder that has not restarted has answered.
 
-	// jumpVotes has the revision of the record under which each process has voted for a jump.
-	jumpVotes         map[metadata.Holder]int64
-	nextVoteRequestAt time.Time
+	// forcedFailoverVotes has the revision of the record under which each process has voted for a forced failover.
+	forcedFailoverVotes map[metadata.Holder]int64
+	nextVoteRequestAt   time.Time
 }
 
 type tailReport struct {
@@ -92,16 +92,16 @@ func (rc *recoverer) advanceRecovery() {
 		rc.startInspection()
 	}
 	isRestartedHolder := s.isNamedIn(s.record)
-	// An inspection that finds only silence lasts until the jump is due.
-	isUnanswered := rc.recovery != nil && !rc.recovery.answered && now.Before(rc.inspectUntil.Add(2*jumpDelay))
+	// An inspection that finds only silence lasts until the forced failover is due.
+	isUnanswered := rc.recovery != nil && !rc.recovery.answered && now.Before(rc.inspectUntil.Add(2*forcedFailoverDelay))
 	if s.role != roleNone || !s.access.known || s.isUnassigned() || (!isRestartedHolder && !isUnanswered && now.After(rc.inspectUntil)) {
 		rc.recovery = nil
 		return
 	}
 	if rc.recovery == nil {
-		rc.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), jumpVotes: make(map[metadata.Holder]int64), silentSince: now}
+		rc.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), forcedFailoverVotes: make(map[metadata.Holder]int64), unresponsiveSince: now}
 	}
-	rc.requestJumpVotes()
+	rc.requestForcedFailoverVotes()
 	if now.Before(rc.recovery.nextAskAt) {
 		return
 	}
@@ -153,15 +153,15 @@ func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailRep
 	case isRecovering && answer.Final:
 		rc.recovery.tailReports[from] = report
 	case isRecovering:
-		rc.recovery.silentSince, rc.recovery.answered = s.node.now, true
+		rc.recovery.unresponsiveSince, rc.recovery.answered = s.node.now, true
 	case answer.Final:
-		rc.handleWitnessReport(from, answer.Epoch, report)
+		rc.handleFormerHolderReport(from, answer.Epoch, report)
 	}
 }
 
 // newRecoveredEntry returns a segment of a lost epoch, which may have been exposed at any time.
-func (rc *recoverer) newRecoveredEntry(record metadata.SegmentRecord, body []byte) *unsavedEntry {
-	return &unsavedEntry{SegmentRecord: record, body: body, replicatingAt: rc.stream.node.now.Add(-segment.WindowDuration)}
+func (rc *recoverer) newRecoveredEntry(header metadata.EntryHeader, body []byte) *unsavedEntry {
+	return &unsavedEntry{EntryHeader: header, body: body, replicatingAt: rc.stream.node.now.Add(-segment.WindowDuration)}
 }
 
 // findRecoveryReason returns reasonNone while the epoch must not be closed.
@@ -174,20 +174,20 @@ func (rc *recoverer) findRecoveryReason() Reason {
 	case owner != nil && backup != nil && (owner.hasEntries || backup.hasEntries || owner.mayBeTorn && backup.mayBeTorn):
 		return ReasonRestart
 	case owner != nil && backup != nil:
-		return ReasonJump
-	case s.node.now.Sub(rc.recovery.silentSince) < jumpDelay:
+		return ReasonForcedFailover
+	case s.node.now.Sub(rc.recovery.unresponsiveSince) < forcedFailoverDelay:
 		return reasonNone
 	case rc.hasRunningHolder() || !rc.collectStopEvidence().ProvesStop(s.record):
 		return reasonNone
 	}
-	return ReasonJump
+	return ReasonForcedFailover
 }
 
-// collectStopEvidence takes a holder that the roster lacks for removed. The swap of the jump verifies that.
+// collectStopEvidence takes a holder that the roster lacks for removed. The swap of the forced failover verifies that.
 func (rc *recoverer) collectStopEvidence() StopEvidence {
 	s := rc.stream
 	evidence := StopEvidence{Votes: make(map[metadata.Holder]bool), RestartedHolders: make(map[cluster.NodeID]bool)}
-	for voter, revision := range rc.recovery.jumpVotes {
+	for voter, revision := range rc.recovery.forcedFailoverVotes {
 		if revision == s.record.Revision {
 			evidence.Votes[voter] = true
 		}
@@ -206,7 +206,7 @@ func (rc *recoverer) collectStopEvidence() StopEvidence {
 // the unresponsive holders of the stream name. Otherwise it returns nil.
 func (n *Node) ExplainBlockedRecovery(name string) *api.Problem {
 	s := n.streamsByName[name]
-	if s == nil || s.recoverer.recovery == nil || n.now.Sub(s.recoverer.recovery.silentSince) < jumpDelay || s.recoverer.hasRunningHolder() {
+	if s == nil || s.recoverer.recovery == nil || n.now.Sub(s.recoverer.recovery.unresponsiveSince) < forcedFailoverDelay || s.recoverer.hasRunningHolder() {
 		return nil
 	}
 	evidence := s.recoverer.collectStopEvidence()

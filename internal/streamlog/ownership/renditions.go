@@ -35,7 +35,7 @@ type saveTimes struct {
 	latestAt, resumedAt time.Time
 }
 
-func (t *saveTimes) observeSave(now time.Time, saved metadata.SegmentRecord) {
+func (t *saveTimes) observeSave(now time.Time, saved metadata.EntryHeader) {
 	if saved.Multiplex == nil || saved.GetBodySize() == 0 {
 		return
 	}
@@ -55,22 +55,22 @@ func (s *stream) getMultiplex() metadata.Multiplex {
 	return multiplex
 }
 
-// getNextRenditionUploadID is getNextUploadID for the rendition with index of the tail.
-func (s *stream) getNextRenditionUploadID(index int) uploadID {
+// getNextRenditionUploadID is getNextUploadID for the rendition with renditionIndex of the tail.
+func (s *stream) getNextRenditionUploadID(renditionIndex int) uploadID {
 	multiplex := s.getMultiplex()
-	switch next := multiplex.FindNextPending(index); {
+	switch next := multiplex.FindNextPending(renditionIndex); {
 	case next == nil:
 		return uploadID{s.tail.Index + 1, 0}
-	case multiplex.HasOpenSegment(index):
-		return uploadID{next.Index, multiplex.Tails[index].PartCount}
+	case multiplex.HasOpenSegment(renditionIndex):
+		return uploadID{next.Index, multiplex.Tails[renditionIndex].PartCount}
 	default:
 		return uploadID{next.Index, 0}
 	}
 }
 
-// isRenditionOverdue reports whether the rendition with index must close its next pending number without an upload.
-func (s *stream) isRenditionOverdue(multiplex metadata.Multiplex, index int) bool {
-	next := multiplex.FindNextPending(index)
+// isRenditionOverdue reports whether the rendition with renditionIndex must close its next pending number without an upload.
+func (s *stream) isRenditionOverdue(multiplex metadata.Multiplex, renditionIndex int) bool {
+	next := multiplex.FindNextPending(renditionIndex)
 	if next == nil || next.ClosePosition == 0 || next.ClosePosition > s.tail.GetPosition() { // The last is the entry that is being built.
 		return false
 	}
@@ -82,9 +82,9 @@ func (s *stream) isRenditionOverdue(multiplex metadata.Multiplex, index int) boo
 		}
 		return times.latestAt.Sub(since)
 	}
-	tail, lag := multiplex.Tails[index], measureTimeSince(next.ClosePosition)
-	isSilent := tail.GetBodySize() == 0 || measureTimeSince(tail.GetPosition()) >= silentRenditionTimeout
-	return lag >= laggingRenditionTimeout || (lag >= silentRenditionTimeout && isSilent)
+	tail, lag := multiplex.Tails[renditionIndex], measureTimeSince(next.ClosePosition)
+	isUnresponsive := tail.GetBodySize() == 0 || measureTimeSince(tail.GetPosition()) >= silentRenditionTimeout
+	return lag >= laggingRenditionTimeout || (lag >= silentRenditionTimeout && isUnresponsive)
 }
 
 // hasOverdueRendition reports whether any rendition isRenditionOverdue.
@@ -93,8 +93,8 @@ func (s *stream) hasOverdueRendition() bool {
 		return false
 	}
 	multiplex := s.getMultiplex()
-	for index := range multiplex.Tails {
-		if s.isRenditionOverdue(multiplex, index) {
+	for renditionIndex := range multiplex.Tails {
+		if s.isRenditionOverdue(multiplex, renditionIndex) {
 			return true
 		}
 	}

@@ -140,7 +140,7 @@ func (r *repair) advanceRepair() {
 	}
 	minFetchLimit := r.countNeededFetches()
 	fetchLimit := max(maxFetchesPerStream, minFetchLimit)
-	if s.detector.confirmedAt.IsZero() && n.now.Before(s.detector.silentSince) { // The partner's first answer may change the order.
+	if s.detector.confirmedAt.IsZero() && n.now.Before(s.detector.unresponsiveSince) { // The partner's first answer may change the order.
 		fetchLimit = 1
 	}
 	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
@@ -311,7 +311,7 @@ func (r *repair) handleFetch(from cluster.NodeID, request *logpb.Fetch) {
 	rates := &s.node.openPeer(from).repairRates
 	rates.requested, rates.demanded = recentRate{request.NeededBps, now}, recentRate{request.RequiredBps, now}
 	stored := s.window.entries[key]
-	answer.Segment = logpb.EncodeSegment(stored.SegmentRecord)
+	answer.Segment = logpb.EncodeSegment(stored.EntryHeader)
 	answer.AgeNanos, answer.RemainingNanos = int64(now.Sub(stored.savedAt)), int64(Retention)
 	if stored.saved {
 		answer.RemainingNanos = int64(stored.expiresAt.Sub(now))

@@ -17,8 +17,8 @@ func TestPublisherThatRepeatsEvery503IsLiveSoonAfterTheLossOfBothHolders(t *test
 		holder.crashProcess(time.Hour)
 	}
 	survivor.node.InspectStream(sim.now, streamName)
-	if !sim.runUntil(20*time.Second, func() bool { return survivor.node.GetRecord(streamName).Owner.ID == survivor.member.ID }) || sim.reasonCounts[ownership.ReasonJump] != 1 {
-		t.Fatalf("record = %+v, expected a jump", sim.record)
+	if !sim.runUntil(20*time.Second, func() bool { return survivor.node.GetRecord(streamName).Owner.ID == survivor.member.ID }) || sim.reasonCounts[ownership.ReasonForcedFailover] != 1 {
+		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 	var problem *api.Problem
 	for ; sim.now.Sub(lostAt) < 28*time.Second; sim.runFor(time.Second) {

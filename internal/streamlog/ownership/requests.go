@@ -59,7 +59,7 @@ type Request struct {
 }
 
 // isOriginOf reports whether a request with the same ID has created saved.
-func (r *Request) isOriginOf(saved metadata.SegmentRecord) bool {
+func (r *Request) isOriginOf(saved metadata.EntryHeader) bool {
 	section, hasSection := saved.FindSection(r.Rendition)
 	part, found := section.FindPart(r.Part.GetIndex())
 	return hasSection && found && r.ID != 0 && r.ID == part.RequestID
@@ -208,7 +208,7 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 			return nil
 		}
 		return &Outcome{NeedsKey: true}
-	case s.role == roleOwner && (!s.detector.isTrusted() || (s.appender.receiptWriteCount > 0 && !q.isNextPart(&request.Request))):
+	case s.role == roleOwner && (!s.detector.isTrusted() || (s.appender.commitMarkerWriteCount > 0 && !q.isNextPart(&request.Request))):
 		return nil
 	case request.End:
 		if !q.takesStreamOffline(&request.Request) {
@@ -258,21 +258,21 @@ func (q *requestQueue) startSave(request *queuedRequest) {
 	case request.Part != nil:
 		q.startParts(request)
 	default:
-		record := a.buildWholeEntry(&request.Request)
-		q.assignRequest(request, record)
-		a.startEntry(record, request.Body)
+		header := a.buildWholeEntry(&request.Request)
+		q.assignRequest(request, header)
+		a.startEntry(header, request.Body)
 	}
 }
 
-func (q *requestQueue) assignRequest(request *queuedRequest, record metadata.SegmentRecord) {
-	q.rateLimits[record.RenditionIndex], request.assigned = q.chargeUpload(&request.Request), entryKey{record.Epoch, record.GetPosition()}
+func (q *requestQueue) assignRequest(request *queuedRequest, header metadata.EntryHeader) {
+	q.rateLimits[header.RenditionIndex], request.assigned = q.chargeUpload(&request.Request), entryKey{header.Epoch, header.GetPosition()}
 }
 
 // findUpload returns the saved entry or section that has the part of request, or that closes its whole segment.
-func (q *requestQueue) findUpload(request *Request) (saved metadata.SegmentRecord, digest segment.Digest, found bool) {
+func (q *requestQueue) findUpload(request *Request) (saved metadata.EntryHeader, digest segment.Digest, found bool) {
 	w := &q.stream.window
 	key := uploadKey{request.BroadcastID, request.Index}
-	var candidates []metadata.SegmentRecord
+	var candidates []metadata.EntryHeader
 	if tail, found := q.stream.tail.FindSection(request.Rendition); found {
 		candidates = append(candidates, tail)
 	}
@@ -283,7 +283,7 @@ func (q *requestQueue) findUpload(request *Request) (saved metadata.SegmentRecor
 		entries = w.sections.listSections(number, request.Rendition)
 	}
 	for _, e := range entries {
-		candidates = append(candidates, e.SegmentRecord)
+		candidates = append(candidates, e.EntryHeader)
 	}
 	for _, saved := range slices.Backward(candidates) {
 		part, hasPart := saved.FindPart(request.Part.GetIndex())
@@ -296,7 +296,7 @@ func (q *requestQueue) findUpload(request *Request) (saved metadata.SegmentRecor
 			return saved, part.Digest, true
 		}
 	}
-	return metadata.SegmentRecord{}, segment.Digest{}, false
+	return metadata.EntryHeader{}, segment.Digest{}, false
 }
 
 // matchRetry returns the outcome of an upload that is saved and in the window.
@@ -391,7 +391,7 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 	if len(missing) == 0 {
 		return false
 	}
-	isAboveMissing := func(saved metadata.SegmentRecord) bool {
+	isAboveMissing := func(saved metadata.EntryHeader) bool {
 		if saved.GetPosition() < missing[len(missing)-1].position {
 			return false
 		}
@@ -402,7 +402,7 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 		return saved.BroadcastID != request.BroadcastID || getLastUploadID(saved).precedes(request.getUploadID())
 	}
 	for _, e := range s.window.byPosition {
-		if isAboveMissing(e.SegmentRecord) {
+		if isAboveMissing(e.EntryHeader) {
 			return false
 		}
 	}
@@ -450,7 +450,7 @@ func (q *requestQueue) takesStreamOffline(end *Request) bool {
 	return q.keepsStreamLive(end.BroadcastID) && q.checkRun(end) == nil
 }
 
-// keepsStreamLive reports whether broadcastID is the current broadcast, or a jump has interrupted it and none has followed.
+// keepsStreamLive reports whether broadcastID is the current broadcast, or a forced failover has interrupted it and none has followed.
 func (q *requestQueue) keepsStreamLive(broadcastID string) bool {
 	s := q.stream
 	return broadcastID == s.record.BroadcastID || (s.record.Live && isLastBroadcast(s.record, broadcastID))

@@ -13,7 +13,7 @@ import (
 
 // restoreRecord starts a generation with record. It restarts the running servers with their held streams.
 func (sim *simulation) restoreRecord(record metadata.StreamRecord) {
-	sim.store = store{numberFloor: restoredNumberFloor}
+	sim.store = store{minNumber: restoredNumberFloor}
 	sim.record = record
 	sim.record.Revision, sim.record.Writer = 1, metadata.Writer{}
 	for _, s := range sim.servers {

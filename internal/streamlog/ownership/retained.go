@@ -14,12 +14,12 @@ const maxRetainerCandidates = 4
 
 // ListUnrecorded returns the intact segments of earlier generations that no holder would fetch from this server, by
 // stream and newest first. isRemoved reports whether a takedown has removed a segment.
-func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) bool) map[string][]metadata.SegmentRecord {
-	unrecorded := make(map[string][]metadata.SegmentRecord)
+func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) bool) map[string][]metadata.EntryHeader {
+	unrecorded := make(map[string][]metadata.EntryHeader)
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
 		// One server must have all entries of a segment, so the last one decides for the others too.
-		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && !slices.ContainsFunc(retained.ListSections(), func(section metadata.SegmentRecord) bool {
+		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && !slices.ContainsFunc(retained.ListSections(), func(section metadata.EntryHeader) bool {
 			last := n.retainedSegments[streamNumber{key.stream, section.Number}]
 			if retained.Multiplex != nil {
 				last = n.listRetainedEntries(key.stream, section.Number, section.GetRenditionName()).getNewest()
@@ -27,11 +27,11 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) boo
 			return last == nil || last.Open != nil || !s.repair.isRepairSource(last.getKey())
 		})
 		if !isRecorded && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
-			unrecorded[key.stream] = append(unrecorded[key.stream], retained.SegmentRecord)
+			unrecorded[key.stream] = append(unrecorded[key.stream], retained.EntryHeader)
 		}
 	}
-	for _, records := range unrecorded {
-		slices.SortFunc(records, func(a, b metadata.SegmentRecord) int { return cmp.Compare(b.GetPosition(), a.GetPosition()) })
+	for _, headers := range unrecorded {
+		slices.SortFunc(headers, func(a, b metadata.EntryHeader) int { return cmp.Compare(b.GetPosition(), a.GetPosition()) })
 	}
 	return unrecorded
 }
@@ -44,7 +44,7 @@ func (r *repair) isRepairSource(key entryKey) bool {
 	case s.isUnassigned() || s.window.entries[key] == nil:
 		return false
 	case closed.Unresolved:
-		return slices.ContainsFunc(closed.Witnesses, func(witness metadata.Holder) bool { return witness.ID == self })
+		return slices.ContainsFunc(closed.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == self })
 	default:
 		return !s.access.known || s.isNamedIn(s.record) || (isInRange && slices.Contains(s.record.FormerHolders, self))
 	}
@@ -88,13 +88,13 @@ func (n *Node) ListRetained() map[string][]uint64 {
 }
 
 // RetainSegment starts to store a segment from ListUnrecorded of another server. The Node keeps body.
-func (n *Node) RetainSegment(now time.Time, name string, record metadata.SegmentRecord, body []byte) {
+func (n *Node) RetainSegment(now time.Time, name string, header metadata.EntryHeader, body []byte) {
 	n.beginEvent(now)
-	key := streamPosition{name, record.GetPosition()}
+	key := streamPosition{name, header.GetPosition()}
 	if !n.CanRetain() || !n.retainedEntries[key].needsBody() {
 		return
 	}
-	s, copied := n.openStream(name), newEntry(now, record, true)
+	s, copied := n.openStream(name), newEntry(now, header, true)
 	copied.savedAt = now.Add(-Retention)
 	s.window.storeEntry(copied, body)
 	s.window.markSaved(now, copied.getKey())

@@ -37,8 +37,8 @@ func TestCopiesOutsideTheRestoredRecordStayOnTwoServers(t *testing.T) {
 			}
 			holders := sim.listHolders()
 			holders[1].killProcess(time.Hour)
-			held, floor := sim.record, uint64(restoredNumberFloor)
-			sim.restoreRecord(metadata.StreamRecord{Stream: streamName, Retired: true, Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1})
+			held, minNumber := sim.record, uint64(restoredNumberFloor)
+			sim.restoreRecord(metadata.StreamRecord{Stream: streamName, Retired: true, Epoch: minNumber, ReservedLimit: minNumber, ExpiredThrough: minNumber, FirstNumber: minNumber + 1})
 			sim.scheduleEvent(time.Second, sim.repairUnrecorded)
 			sim.runFor(30 * time.Second)
 			holders[0].killProcess(time.Hour)

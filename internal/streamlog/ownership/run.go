@@ -57,7 +57,7 @@ func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
 			return
 		}
 	}
-	request.BroadcastID = request.Run.GetBroadcastPrefix() + strconv.FormatUint(max(s.record.Epoch, s.node.numberFloor), 10)
+	request.BroadcastID = request.Run.GetBroadcastPrefix() + strconv.FormatUint(max(s.record.Epoch, s.node.minNumber), 10)
 }
 
 // checkRun returns the reason why the mark refuses request, or nil. The Index of an end is that of the run's last file.

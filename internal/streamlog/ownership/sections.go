@@ -54,7 +54,7 @@ func (x *sectionIndex) listSections(number uint64, selector string) (sections se
 	for _, e := range x.entries[number] {
 		if section := e.SelectRenditionTail(selector); e.durable && section.Number == number && section.GetPosition() == e.GetPosition() {
 			view := *e
-			view.SegmentRecord = section
+			view.EntryHeader = section
 			sections = append(sections, &view)
 		}
 	}
@@ -70,7 +70,7 @@ func (w *window) listSegmentEntries(number uint64, selector string) segmentEntri
 }
 
 // lacksTarget reports whether target belongs to a pending number of multiplex, the state of last, and is not saved up to last.
-func lacksTarget(last metadata.SegmentRecord, multiplex metadata.Multiplex, target Target) bool {
+func lacksTarget(last metadata.EntryHeader, multiplex metadata.Multiplex, target Target) bool {
 	index, _ := last.Renditions.FindIndex(target.Rendition)
 	tail := multiplex.Tails[index]
 	isSavedPart := target.IsPart && target.Number == tail.Number && target.PartIndex < tail.PartCount
@@ -81,6 +81,6 @@ func lacksTarget(last metadata.SegmentRecord, multiplex metadata.Multiplex, targ
 func (s *stream) isAbandoned(target Target) bool {
 	return slices.ContainsFunc(s.record.Ranges, func(r metadata.EpochRange) bool {
 		last := s.window.byPosition[r.Last]
-		return r.HasRenditions && last != nil && isDiscontinued(s.record, r) && lacksTarget(last.SegmentRecord, *last.Multiplex, target)
+		return r.HasRenditions && last != nil && isDiscontinued(s.record, r) && lacksTarget(last.EntryHeader, *last.Multiplex, target)
 	})
 }

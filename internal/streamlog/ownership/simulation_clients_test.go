@@ -192,7 +192,7 @@ func (sim *simulation) readSegments() {
 				sim.checkExposure(s, number, body)
 			}
 		case logpb.ReadStatus_READ_STATUS_EXPIRED:
-			if number > sim.numberFloor { // Only a stored segment counts as an answer about an earlier generation.
+			if number > sim.minNumber { // Only a stored segment counts as an answer about an earlier generation.
 				sim.checkExpiry(string(s.member.ID), number)
 			}
 		case logpb.ReadStatus_READ_STATUS_ABOVE_TAIL:

@@ -110,8 +110,8 @@ func runDuplicateSchedule(seed uint64) *simulation {
 }
 
 func TestDuplicateSchedules(t *testing.T) {
-	if jumpCount := runSchedules(t, runDuplicateSchedule)[ownership.ReasonJump]; !t.Failed() && uint64(jumpCount) < *scheduleCount/4 {
-		t.Errorf("%d jumps in %d schedules, expected at least a quarter", jumpCount, *scheduleCount)
+	if forcedFailoverCount := runSchedules(t, runDuplicateSchedule)[ownership.ReasonForcedFailover]; !t.Failed() && uint64(forcedFailoverCount) < *scheduleCount/4 {
+		t.Errorf("%d forced failovers in %d schedules, expected at least a quarter", forcedFailoverCount, *scheduleCount)
 	}
 }
 
@@ -164,7 +164,7 @@ func TestDuplicatesOfBothHoldersWaitForTheOnlyVoter(t *testing.T) {
 }
 
 // The simulated voter has one route for each ID, so the test makes the duplicates' request itself.
-func TestPairWithoutALeaseStopsBeforeItsOnlyVoterVotesForAJump(t *testing.T) {
+func TestPairWithoutALeaseStopsBeforeItsOnlyVoterVotesForAForcedFailover(t *testing.T) {
 	for name, disconnected := range map[string][]int{"both holders": nil, "only the owner": {1}, "only the backup": {0}} {
 		t.Run("voter reaches "+name, func(t *testing.T) {
 			sim := newDomainSimulation(1, 1, 3, 3)
@@ -180,7 +180,7 @@ func TestPairWithoutALeaseStopsBeforeItsOnlyVoterVotesForAJump(t *testing.T) {
 			}
 			sim.broadcasters[0].side = holders[:1]
 			sim.expectSaves(30 * time.Second)
-			for !voter.node.VoteForJump(sim.now, streamName, sim.record.Epoch) {
+			for !voter.node.VoteForForcedFailover(sim.now, streamName, sim.record.Epoch) {
 				sim.runFor(100 * time.Millisecond)
 			}
 			votedAt := sim.now

@@ -195,7 +195,7 @@ func (s *server) crashProcess(downtime time.Duration) {
 
 // damageEntry makes one entry unreadable. The server notices on its next read of the entry.
 func (s *server) damageEntry() {
-	keys := slices.DeleteFunc(s.disk.listKeys(), isReceipt)
+	keys := slices.DeleteFunc(s.disk.listKeys(), isCommitMarker)
 	if len(keys) == 0 || !s.sim.claimDataLoss() {
 		return
 	}

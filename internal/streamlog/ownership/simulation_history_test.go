@@ -62,8 +62,8 @@ type history struct {
 	retryAcknowledgedAt time.Time             // The last acknowledgement of any number.
 	unresolvedRanges    []metadata.EpochRange // Those of all swapped records.
 	maxSavedAtError     time.Duration         // The most by which a published SavedAt followed the first exposure.
-	// jumpedOwners has the owner of each epoch that a jump has closed while both holders were silent.
-	jumpedOwners map[uint64]metadata.Holder
+	// forcedOwners has the owner of each epoch that a forced failover has closed while both holders were silent.
+	forcedOwners map[uint64]metadata.Holder
 }
 
 func newHistory() history {
@@ -73,7 +73,7 @@ func newHistory() history {
 			bySelector: map[string]*selectorHistory{"": selected}, facts: make(map[uint64]sharedFacts), uploadsByNumber: make(map[uint64]string),
 		},
 		writers: make(map[content][]cluster.NodeID), positions: make(map[content]uint64), acknowledgedNumbers: make(map[string]uint64),
-		jumpedOwners: make(map[uint64]metadata.Holder),
+		forcedOwners: make(map[uint64]metadata.Holder),
 	}
 }
 
@@ -142,7 +142,7 @@ func (sim *simulation) checkRanges(record metadata.StreamRecord) {
 	}
 }
 
-// checkOrder checks that numbers are skipped only by a marked jump.
+// checkOrder checks that numbers are skipped only by a marked forced failover.
 func (sim *simulation) checkOrder(info segment.Info) {
 	if info.PreviousNumber >= info.Number || (info.PreviousNumber+1 < info.Number && !info.Discontinuity) {
 		sim.reportViolation("unmarked gap: %+v", info)
@@ -172,24 +172,24 @@ func (sim *simulation) mayBeLost(number uint64) bool {
 		return r.GetFirstNumber() <= number && (number < r.GetLastNumber() || number == r.GetLastNumber() && !r.EndsOpen)
 	}
 	found, isUnresolved := slices.ContainsFunc(sim.record.Ranges, mayClose), slices.ContainsFunc(sim.unresolvedRanges, mayClose)
-	return number <= sim.numberFloor || (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
+	return number <= sim.minNumber || (isUnresolved && !found) || (number < sim.record.FirstNumber && !found && sim.isLossUnlimited)
 }
 
-func (sim *simulation) checkExpiry(witness string, number uint64) {
+func (sim *simulation) checkExpiry(formerHolder string, number uint64) {
 	if exposed := sim.byNumber[number]; exposed != nil && sim.now.Sub(exposed.windowAt) <= segment.WindowDuration && !sim.isLossUnlimited {
-		sim.reportViolation("early expiry: %s says that number %d is gone after %v", witness, number, sim.now.Sub(exposed.at))
+		sim.reportViolation("early expiry: %s says that number %d is gone after %v", formerHolder, number, sim.now.Sub(exposed.at))
 	}
 }
 
-func (sim *simulation) checkNotSaved(witness string, number uint64) {
+func (sim *simulation) checkNotSaved(formerHolder string, number uint64) {
 	if sim.byNumber[number] != nil {
-		sim.reportViolation("false absence: %s say that number %d is not saved", witness, number)
+		sim.reportViolation("false absence: %s say that number %d is not saved", formerHolder, number)
 	}
 }
 
 func (sim *simulation) checkRecord(number uint64) {
 	switch classification := ownership.ClassifyTarget(sim.record, ownership.Target{Number: number}); {
-	case !sim.isStoreUsable() || number <= sim.numberFloor:
+	case !sim.isStoreUsable() || number <= sim.minNumber:
 	case errors.Is(classification, segment.ErrExpired):
 		sim.checkExpiry("the record", number)
 	case errors.Is(classification, segment.ErrNotSaved):
@@ -202,13 +202,13 @@ func (s *server) lookUpSegment(number uint64) *logpb.ReadResponse {
 }
 
 func (s *server) readBody(response *logpb.ReadResponse) (body string, isReadable bool) {
-	for _, record := range response.ListEntries() {
-		stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.GetPosition()}]
+	for _, header := range response.ListEntries() {
+		stored, found := s.disk[segmentlog.Key{Stream: streamName, Epoch: header.Epoch, Number: header.GetPosition()}]
 		if !found {
 			return "", false
 		}
-		if body += string(stored.Body[record.BodyOffset:][:record.GetBodySize()]); record.IsGap {
-			body = describeGap(record.Info)
+		if body += string(stored.Body[header.BodyOffset:][:header.GetBodySize()]); header.IsGap {
+			body = describeGap(header.Info)
 		}
 	}
 	return body, true
@@ -217,7 +217,7 @@ func (s *server) readBody(response *logpb.ReadResponse) (body string, isReadable
 // findUnrepaired returns a segment of the window that the holders do not both serve, or nil.
 func (sim *simulation) findUnrepaired() *exposure {
 	for _, exposed := range sim.exposures {
-		if sim.isLossUnlimited || exposed.number <= sim.numberFloor || sim.now.Sub(exposed.windowAt) > segment.WindowDuration {
+		if sim.isLossUnlimited || exposed.number <= sim.minNumber || sim.now.Sub(exposed.windowAt) > segment.WindowDuration {
 			continue
 		}
 		for _, id := range []cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID} {

@@ -22,21 +22,21 @@ func (sim *simulation) hasLease(holder metadata.Holder) bool {
 	return s.member.Live && s.getProcess() == holder
 }
 
-// recordJump must precede the swap of next.
-func (sim *simulation) recordJump(next metadata.StreamRecord) {
-	isClosedByJump := func(r metadata.EpochRange) bool {
-		return r.Unresolved && r.Epoch == sim.record.Epoch && (len(r.Witnesses) == 2 || len(sim.duplicatedServers) > 0)
+// recordForcedFailover must precede the swap of next.
+func (sim *simulation) recordForcedFailover(next metadata.StreamRecord) {
+	isClosedByForcedFailover := func(r metadata.EpochRange) bool {
+		return r.Unresolved && r.Epoch == sim.record.Epoch && (len(r.UnreportedHolders) == 2 || len(sim.duplicatedServers) > 0)
 	}
 	isBackup := func(s *server) bool { return s.getProcess() == sim.record.Backup }
-	if slices.ContainsFunc(next.Ranges, isClosedByJump) && slices.ContainsFunc(slices.Concat(sim.servers, sim.duplicatedServers), isBackup) {
-		sim.jumpedOwners[sim.record.Epoch] = sim.record.Owner
+	if slices.ContainsFunc(next.Ranges, isClosedByForcedFailover) && slices.ContainsFunc(slices.Concat(sim.servers, sim.duplicatedServers), isBackup) {
+		sim.forcedOwners[sim.record.Epoch] = sim.record.Owner
 	}
 }
 
-// checkSingleOwner checks that an owner assigns no number after a jump.
+// checkSingleOwner checks that an owner assigns no number after a forced failover.
 func (sim *simulation) checkSingleOwner(s *server, entry segmentlog.Entry) {
-	if sim.jumpedOwners[entry.Epoch] == s.getProcess() && s.node.GetRecord(streamName).Epoch == entry.Epoch && entry.Number > s.lastAssignedNumber {
-		sim.reportViolation("two owners: %s assigns number %d in epoch %d, which a jump has closed", s.member.ID, entry.Number, entry.Epoch)
+	if sim.forcedOwners[entry.Epoch] == s.getProcess() && s.node.GetRecord(streamName).Epoch == entry.Epoch && entry.Number > s.lastAssignedNumber {
+		sim.reportViolation("two owners: %s assigns number %d in epoch %d, which a forced failover has closed", s.member.ID, entry.Number, entry.Epoch)
 	}
 	s.lastAssignedNumber = max(s.lastAssignedNumber, entry.Number)
 }
@@ -130,8 +130,8 @@ func runPartitionSchedule(seed uint64) *simulation {
 }
 
 func TestPartitionSchedules(t *testing.T) {
-	if jumpCount := runSchedules(t, runPartitionSchedule)[ownership.ReasonJump]; !t.Failed() && uint64(jumpCount) < *scheduleCount/4 {
-		t.Errorf("%d jumps in %d schedules, expected at least a quarter", jumpCount, *scheduleCount)
+	if forcedFailoverCount := runSchedules(t, runPartitionSchedule)[ownership.ReasonForcedFailover]; !t.Failed() && uint64(forcedFailoverCount) < *scheduleCount/4 {
+		t.Errorf("%d forced failovers in %d schedules, expected at least a quarter", forcedFailoverCount, *scheduleCount)
 	}
 }
 
@@ -183,11 +183,11 @@ func TestBroadcastOutlastsTheMetadataStoreAndOneVoter(t *testing.T) {
 
 // expectNewBroadcast checks that the stream is live again within 30 s, with a broadcaster that reaches side.
 func (sim *simulation) expectNewBroadcast(side []*server) {
-	ceiling := sim.record.Ceiling
+	reservedLimit := sim.record.ReservedLimit
 	sim.broadcasters[0].side = side
 	side[0].node.InspectStream(sim.now, streamName)
-	if !sim.runUntil(30*time.Second, func() bool { return sim.newestNumber > ceiling }) {
-		sim.reportViolation("record = %+v, expected a segment above the ceiling %d", sim.record, ceiling)
+	if !sim.runUntil(30*time.Second, func() bool { return sim.newestNumber > reservedLimit }) {
+		sim.reportViolation("record = %+v, expected a segment above the reserved limit %d", sim.record, reservedLimit)
 	}
 	sim.broadcasters[0].side = nil
 }
@@ -222,8 +222,8 @@ func TestRemovalOfBothHoldersReplacesTheVotes(t *testing.T) {
 		s.crashProcess(time.Hour)
 	}
 	sim.broadcasters[0].side = replacements
-	if sim.runFor(time.Minute); sim.reasonCounts[ownership.ReasonJump] > 0 || len(sim.record.Voters) > 0 {
-		t.Fatalf("record = %+v, expected no voters and no jump", sim.record)
+	if sim.runFor(time.Minute); sim.reasonCounts[ownership.ReasonForcedFailover] > 0 || len(sim.record.Voters) > 0 {
+		t.Fatalf("record = %+v, expected no voters and no forced failover", sim.record)
 	}
 	sim.roster = cluster.NewRoster([]cluster.Member{replacements[0].member, replacements[1].member})
 	if sim.expectNewBroadcast(replacements); sim.violation != nil {

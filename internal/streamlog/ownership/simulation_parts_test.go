@@ -70,7 +70,7 @@ func listContents(entry segmentlog.Entry) (contents []content) {
 	if err := proto.Unmarshal(entry.Metadata, &header); err != nil {
 		panic(err)
 	}
-	if isReceipt(entry.Key) {
+	if isCommitMarker(entry.Key) {
 		return nil
 	}
 	for _, section := range logpb.DecodeSegment(header.Segment).ListSections() {
@@ -137,7 +137,7 @@ func (sim *simulation) checkNotAbsent(target ownership.Target) {
 
 // isInWindow reports whether exposed, which may be nil, must be available.
 func (sim *simulation) isInWindow(exposed *exposure) bool {
-	return exposed != nil && !sim.isLossUnlimited && exposed.number > sim.numberFloor && sim.now.Sub(exposed.windowAt) <= segment.WindowDuration
+	return exposed != nil && !sim.isLossUnlimited && exposed.number > sim.minNumber && sim.now.Sub(exposed.windowAt) <= segment.WindowDuration
 }
 
 func (s *server) PublishPart(_ cluster.StreamLocation, saved *segment.Part) {
@@ -169,7 +169,7 @@ func (sim *simulation) checkPublishedSums(saved *segment.Segment) {
 
 // checkPartProof checks the parts that the epoch of s, or a later one, has exposed.
 func (sim *simulation) checkPartProof(s *server, proof segment.Proof) {
-	firstNumber := max(s.node.GetRecord(streamName).FirstNumber, proof.NewestNumber+1, sim.numberFloor+1)
+	firstNumber := max(s.node.GetRecord(streamName).FirstNumber, proof.NewestNumber+1, sim.minNumber+1)
 	for _, id := range sim.partIDs[max(len(sim.partIDs)-50, 0):] {
 		if (id.number >= firstNumber || id.number == proof.OpenNumber) && (id.number != proof.OpenNumber || id.index >= proof.OpenPartCount) && sim.parts[id].at.Before(proof.ValidAt) {
 			sim.reportViolation("false proof: %s states %+v after the exposure of part %v", s.member.ID, proof, id)
@@ -210,13 +210,13 @@ func (sim *simulation) readParts() {
 
 // checkTarget checks all answers about target. exposed is nil unless a client has had it.
 func (sim *simulation) checkTarget(target ownership.Target, exposed *exposure) {
-	checkClassification := func(witness string, classification error) {
+	checkClassification := func(formerHolder string, classification error) {
 		switch {
-		case classification == nil || target.Number <= sim.numberFloor:
+		case classification == nil || target.Number <= sim.minNumber:
 		case errors.Is(classification, segment.ErrNotSaved) && exposed != nil:
-			sim.reportViolation("false absence: %s says that %+v is not saved", witness, target)
+			sim.reportViolation("false absence: %s says that %+v is not saved", formerHolder, target)
 		case errors.Is(classification, segment.ErrExpired) && sim.isInWindow(exposed):
-			sim.reportViolation("early expiry: %s says that %+v is gone after %v", witness, target, sim.now.Sub(exposed.at))
+			sim.reportViolation("early expiry: %s says that %+v is gone after %v", formerHolder, target, sim.now.Sub(exposed.at))
 		case errors.Is(classification, segment.ErrExpired) && sim.isInWindow(sim.parts[partID{target.Number, 0}]):
 			sim.absentTargets[target] = true
 		}

@@ -27,7 +27,7 @@ type store struct {
 	// earlierStates has the state before each swap. The first is the empty store.
 	earlierStates []storeState
 	trustedAt     time.Time
-	numberFloor   uint64
+	minNumber     uint64
 }
 
 // evidence is what one server knows about the metadata store.
@@ -39,7 +39,7 @@ type evidence struct {
 }
 
 func (s *server) RequireCheckpoint(checkpoint metadata.Checkpoint) {
-	if checkpoint.Writer.NumberFloor == s.sim.numberFloor && checkpoint.Revision > s.checkpoint.Revision {
+	if checkpoint.Writer.MinNumber == s.sim.minNumber && checkpoint.Revision > s.checkpoint.Revision {
 		s.checkpoint = checkpoint
 	}
 }
@@ -64,7 +64,7 @@ func (sim *simulation) isStoreUsable() bool { return !sim.isFenced && !sim.now.B
 func (s *server) storeRecord(record metadata.StreamRecord) {
 	sim := s.sim
 	sim.earlierStates = append(sim.earlierStates, sim.storeState)
-	record.Writer = metadata.Writer{ID: uint64(slices.Index(sim.servers, s))<<32 | uint64(s.member.BootID), NumberFloor: sim.numberFloor}
+	record.Writer = metadata.Writer{ID: uint64(slices.Index(sim.servers, s))<<32 | uint64(s.member.BootID), MinNumber: sim.minNumber}
 	record.Revision++
 	revisions := map[metadata.Writer]int64{}
 	maps.Copy(revisions, sim.writerRevisions)
@@ -102,11 +102,11 @@ func (sim *simulation) rollBackStore(restartsServers bool) {
 
 // restoreStore starts a new generation, and restarts the servers as a restore does.
 func (sim *simulation) restoreStore() {
-	const floor = restoredNumberFloor
+	const minNumber = restoredNumberFloor
 	sim.logEvent("restore of the metadata store")
 	earlierStates := sim.earlierStates
-	sim.store = store{numberFloor: floor}
-	sim.record = metadata.StreamRecord{Epoch: floor, Ceiling: floor, ExpiredThrough: floor, FirstNumber: floor + 1}
+	sim.store = store{minNumber: minNumber}
+	sim.record = metadata.StreamRecord{Epoch: minNumber, ReservedLimit: minNumber, ExpiredThrough: minNumber, FirstNumber: minNumber + 1}
 	var republished metadata.StreamRecord
 	for _, s := range sim.servers { // Some are away.
 		if s.heldStreams = s.node.ListHeldStreams(); len(s.heldStreams) > 0 && s.heldStreams[0].Record.Epoch > republished.Epoch && sim.drawChance(0.5) {
@@ -132,11 +132,11 @@ func (sim *simulation) restoreStore() {
 // repairUnrecorded copies the segments that the restored record lacks every 2 s, as package ingest does.
 func (sim *simulation) repairUnrecorded() {
 	for _, source := range slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s.node == nil }) {
-		for _, record := range source.node.ListUnrecorded(func(string, uint64) bool { return false })[streamName] {
-			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: record.Epoch, Number: record.GetPosition()}]
+		for _, header := range source.node.ListUnrecorded(func(string, uint64) bool { return false })[streamName] {
+			stored, found := source.disk[segmentlog.Key{Stream: streamName, Epoch: header.Epoch, Number: header.GetPosition()}]
 			for _, id := range source.node.RankRetainers(streamName)[:2] {
 				if found {
-					sim.findServer(id).scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.RetainSegment(sim.now, streamName, record, stored.Body) })
+					sim.findServer(id).scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.RetainSegment(sim.now, streamName, header, stored.Body) })
 				}
 			}
 		}
@@ -156,7 +156,7 @@ func (sim *simulation) checkEarlierGeneration() {
 				}
 			}
 		}
-		return exposed.number <= sim.numberFloor && copyCount == 1
+		return exposed.number <= sim.minNumber && copyCount == 1
 	}
 	for deadline := sim.now.Add(recoveryTime); sim.violation == nil && slices.ContainsFunc(sim.exposures, hasSingleCopy); sim.runFor(time.Second) {
 		if sim.now.After(deadline) {

@@ -68,7 +68,7 @@ func newServer(sim *simulation, index, region int) *server {
 	}}
 }
 
-func isReceipt(key segmentlog.Key) bool { return key.Epoch == 0 }
+func isCommitMarker(key segmentlog.Key) bool { return key.Epoch == 0 }
 
 func (d disk) listKeys() []segmentlog.Key {
 	return slices.SortedFunc(maps.Keys(d), func(a, b segmentlog.Key) int {
@@ -102,7 +102,7 @@ func (s *server) startProcess() {
 	if err != nil {
 		panic(err)
 	}
-	node.EnterGeneration(sim.numberFloor)
+	node.EnterGeneration(sim.minNumber)
 	s.node, s.member.Live = node, false
 	s.runTick(node)
 }
@@ -203,7 +203,7 @@ func (s *server) SendStored(to cluster.NodeID, message *logpb.Message, key segme
 
 func (s *server) WriteEntry(entry segmentlog.Entry) {
 	sim := s.sim
-	if s.residue[entry.Key] = entry; !isReceipt(entry.Key) {
+	if s.residue[entry.Key] = entry; !isCommitMarker(entry.Key) {
 		sim.startedWrite = content{entry.Number, string(entry.Body)}
 		sim.checkSingleOwner(s, entry)
 		s.recordEntryRevision(entry.Key)
@@ -241,9 +241,9 @@ func (s *server) callMetadata(apply func(), complete func(node *ownership.Node, 
 	}
 	s.scheduleCall(metadataTimeout, finish(errInjected))
 	if s.reachesMetadata() {
-		floor := sim.numberFloor
+		minNumber := sim.minNumber
 		sim.scheduleEvent(sim.drawDelay(), func() {
-			if floor != sim.numberFloor || !s.verifyStore() {
+			if minNumber != sim.minNumber || !s.verifyStore() {
 				return
 			}
 			apply()
@@ -281,7 +281,7 @@ func (s *server) SwapRecord(record metadata.StreamRecord) {
 	s.callMetadata(func() {
 		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease) &&
 			!slices.ContainsFunc(record.RemovedHolders, sim.isRegistered); swapped {
-			sim.recordJump(record)
+			sim.recordForcedFailover(record)
 			s.storeRecord(record)
 			sim.checkRanges(record)
 			if last := len(record.Ranges) - 1; last >= 0 && record.Ranges[last].Unresolved {

@@ -154,7 +154,7 @@ func runSchedule(seed uint64, stepWallClock func(time.Time) time.Time) *simulati
 	serverCount := 2 + shape.IntN(5)
 	sim := newSimulation(seed, min(1+shape.IntN(3), serverCount), serverCount)
 	sim.isLossUnlimited, sim.stepWallClock = shape.IntN(3) == 0, stepWallClock
-	if seed%4 == 0 { // Outlasts the jump, so that retries meet an unresolved range.
+	if seed%4 == 0 { // Outlasts the forced failover, so that retries meet an unresolved range.
 		sim.minDowntime = 30 * time.Second
 	}
 	for index := range 1 + shape.IntN(2) {

@@ -10,7 +10,7 @@ import (
 // StopEvidence is what a server has learned about the holders of one revision of a record, if neither has sealed the epoch.
 // Silence and refused connections are no evidence.
 type StopEvidence struct {
-	// Votes has the processes that have sent a JumpVote for the revision.
+	// Votes has the processes that have sent a ForcedFailoverVote for the revision.
 	Votes map[metadata.Holder]bool
 	// RestartedHolders has the holders for which a process with another boot ID has answered.
 	RestartedHolders map[cluster.NodeID]bool
@@ -28,7 +28,7 @@ func (e StopEvidence) ProvesStop(record metadata.StreamRecord) bool {
 }
 
 func (e StopEvidence) hasQuorum(record metadata.StreamRecord) bool {
-	return e.countVotes(record, record.Voters) >= record.JumpQuorum && e.countVotes(record, record.PreviousVoters) >= record.PreviousJumpQuorum
+	return e.countVotes(record, record.Voters) >= record.ForcedFailoverQuorum && e.countVotes(record, record.PreviousVoters) >= record.PreviousForcedFailoverQuorum
 }
 
 // listUnknownHolders returns the holders of record that have neither restarted nor been removed.

@@ -73,7 +73,7 @@ type epochState struct {
 	// sealReason is set once this server has stopped all saves and confirmations of the epoch.
 	sealReason Reason
 	// tail is the newest saved entry.
-	tail metadata.SegmentRecord
+	tail metadata.EntryHeader
 }
 
 func newStream(node *Node, name string) *stream {
@@ -97,11 +97,11 @@ func (s *stream) advanceState() {
 	s.activity.updateReturnDeadline()
 	// One swap is in flight, so a new epoch precedes the changes within an epoch.
 	s.coordinator.advanceTransition()
-	s.appender.extendCeiling()
+	s.appender.extendReservedLimit()
 	s.coordinator.replaceVoters()
 	s.appender.recordMaxDuration()
 	s.activity.recordOverdueMark()
-	s.recoverer.queryWitnesses()
+	s.recoverer.queryUnreportedHolders()
 	s.repair.advanceRepair()
 	s.interimSource.advanceOffers()
 	s.interimCopy.advanceFetches()
@@ -126,7 +126,7 @@ func (s *stream) getPhase() phase {
 // isIdle reports whether the state may be discarded.
 func (s *stream) isIdle() bool {
 	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
-		len(s.requests.queued)+len(s.requests.deferred) == 0 && s.coordinator.transition == nil && s.recoverer.recovery == nil && s.appender.receiptWriteCount == 0 &&
+		len(s.requests.queued)+len(s.requests.deferred) == 0 && s.coordinator.transition == nil && s.recoverer.recovery == nil && s.appender.commitMarkerWriteCount == 0 &&
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 
@@ -159,12 +159,12 @@ func (s *stream) sendMessage(to cluster.NodeID, message *logpb.Message, payload 
 // discountStall moves the timeouts that measure the silence of other servers.
 func (s *stream) discountStall(stall time.Duration) {
 	s.activity.discountIdleStall(stall)
-	s.detector.silentSince = s.detector.silentSince.Add(stall)
+	s.detector.unresponsiveSince = s.detector.unresponsiveSince.Add(stall)
 	if s.appender.pending != nil && s.appender.pending.replicating {
 		s.appender.pending.timeoutAt = s.appender.pending.timeoutAt.Add(stall)
 	}
 	if s.recoverer.recovery != nil {
-		s.recoverer.recovery.silentSince = s.recoverer.recovery.silentSince.Add(stall)
+		s.recoverer.recovery.unresponsiveSince = s.recoverer.recovery.unresponsiveSince.Add(stall)
 	}
 }
 

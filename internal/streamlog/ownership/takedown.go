@@ -11,12 +11,12 @@ import (
 func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
 	confirmPresumedEnd(&record)
 	endBroadcast(&record)
-	lastNumber := max(record.Ceiling+1, record.GetFirstPosition()) - 1
+	lastNumber := max(record.ReservedLimit+1, record.GetFirstPosition()) - 1
 	return metadata.StreamRecord{
 		Stream: record.Stream, Retired: true, Epoch: record.Epoch + 1, EndedBroadcasts: record.EndedBroadcasts,
-		Ceiling: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,
+		ReservedLimit: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,
 		TakedownEpoch: record.Epoch + 1, TakenDownThrough: lastNumber,
-		Playlist: metadata.PlaylistState{SequenceOffset: record.Playlist.SequenceOffset, SequenceCeiling: record.Playlist.SequenceCeiling},
+		Playlist: metadata.PlaylistState{SequenceOffset: record.Playlist.SequenceOffset, ReservedSequenceLimit: record.Playlist.ReservedSequenceLimit},
 	}
 }
 
@@ -49,10 +49,10 @@ func (n *Node) IsEpochSealed(name string, epoch uint64) bool {
 // HasStreamState reports whether this process could enter an epoch of a stream without reading its record.
 func (n *Node) HasStreamState(name string) bool { return n.streamsByName[name] != nil }
 
-// VoteForJump is a JumpVoteRequest of a directory node. It reports whether this process has voted.
-func (n *Node) VoteForJump(now time.Time, name string, epoch uint64) bool {
+// VoteForForcedFailover is a ForcedFailoverVoteRequest of a directory node. It reports whether this process has voted.
+func (n *Node) VoteForForcedFailover(now time.Time, name string, epoch uint64) bool {
 	n.beginEvent(now)
-	return n.voteForJump(name, epoch)
+	return n.voteForForcedFailover(name, epoch)
 }
 
 // DeleteRetained deletes the segments of earlier generations up to lastNumber, which no record would remove.

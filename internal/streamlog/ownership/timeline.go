@@ -11,7 +11,7 @@ const (
 	// maxProgramTimeLag exceeds a broadcaster's backlog. A longer silence has omitted media, so dates return to the clock.
 	maxProgramTimeLag = 30 * time.Second
 	// maxSequenceJump bounds how far media sequence numbers pass the reserved ones. hls.js gives each omitted number a
-	// target duration, and stalls at the jump to a number floor, which is about 2^50.
+	// target duration, and stalls at the jump to a minimum number, which is about 2^50.
 	maxSequenceJump = 2 * maxReservedCount
 )
 
@@ -85,14 +85,14 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 	}
 	state.MaxDuration = max(state.MaxDuration, segment.RoundDuration(duration))
 	state.SequenceOffset = max(state.SequenceOffset, tail.SequenceOffset)
-	if sequence := max(state.SequenceCeiling, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-state.SequenceOffset > sequence {
+	if sequence := max(state.ReservedSequenceLimit, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-state.SequenceOffset > sequence {
 		// Positions that have run ahead of the numbers cause such a jump too, but a rolled-back disk may then hide segments.
-		if isFloor := next.FirstNumber > co.stream.record.Ceiling+1; isFloor && tail.Number != 0 && isTailKnown {
+		if isAtMinNumber := next.FirstNumber > co.stream.record.ReservedLimit+1; isAtMinNumber && tail.Number != 0 && isTailKnown {
 			sequence = tail.GetMediaSequence() + 1
 		}
 		state.SequenceOffset = next.FirstNumber - sequence
 	}
-	state.SequenceCeiling = next.Ceiling - next.PositionOffset - state.SequenceOffset
+	state.ReservedSequenceLimit = next.ReservedLimit - next.PositionOffset - state.SequenceOffset
 	return state
 }
 

@@ -43,32 +43,32 @@ func TestPeakBitrateCoversTheBroadcast(t *testing.T) {
 	}
 }
 
-func TestMediaSequenceNumbersOmitTheJumpToANumberFloor(t *testing.T) {
-	const floor, ceiling = 1_800_000_000_000_000, 86_400
+func TestMediaSequenceNumbersOmitTheJumpToAMinimumNumber(t *testing.T) {
+	const minNumber, reservedLimit = 1_800_000_000_000_000, 86_400
 	for name, testCase := range map[string]struct {
 		tailNumber, firstNumber, expected uint64
 		isUnresolved                      bool
 	}{
-		"no jump":                   {40, 41, 41, false},
-		"jump to the ceiling":       {40, ceiling + 1, ceiling + 1, false},
-		"floor with a known tail":   {40, floor, 41, false},
-		"floor with a lost tail":    {40, floor, ceiling + maxSequenceJump, true},
-		"floor without any segment": {0, floor, ceiling + maxSequenceJump, false},
+		"no jump":                            {40, 41, 41, false},
+		"jump to the reserved limit":         {40, reservedLimit + 1, reservedLimit + 1, false},
+		"minimum number with a known tail":   {40, minNumber, 41, false},
+		"minimum number with a lost tail":    {40, minNumber, reservedLimit + maxSequenceJump, true},
+		"minimum number without any segment": {0, minNumber, reservedLimit + maxSequenceJump, false},
 	} {
-		next := metadata.StreamRecord{BroadcastID: "a", FirstNumber: testCase.firstNumber, Ceiling: testCase.firstNumber + ceiling}
-		next.Tail.Number, next.Playlist.SequenceCeiling = testCase.tailNumber, ceiling
+		next := metadata.StreamRecord{BroadcastID: "a", FirstNumber: testCase.firstNumber, ReservedLimit: testCase.firstNumber + reservedLimit}
+		next.Tail.Number, next.Playlist.ReservedSequenceLimit = testCase.tailNumber, reservedLimit
 		if testCase.isUnresolved {
-			next.Ranges = []metadata.EpochRange{{First: 41, Last: ceiling, Unresolved: true}}
+			next.Ranges = []metadata.EpochRange{{First: 41, Last: reservedLimit, Unresolved: true}}
 		}
 		state := newTestStream().coordinator.buildPlaylistState(next, DefaultDuration)
-		if actual := next.FirstNumber - state.SequenceOffset; actual != testCase.expected || state.SequenceCeiling != actual+ceiling {
-			t.Errorf("%s: media sequence numbers are %d to %d, expected %d and %d more", name, actual, state.SequenceCeiling, testCase.expected, ceiling)
+		if actual := next.FirstNumber - state.SequenceOffset; actual != testCase.expected || state.ReservedSequenceLimit != actual+reservedLimit {
+			t.Errorf("%s: media sequence numbers are %d to %d, expected %d and %d more", name, actual, state.ReservedSequenceLimit, testCase.expected, reservedLimit)
 		}
 	}
 }
 
 // A playlist that lists both segments has one tag between them, and a later playlist must have the same count.
-func TestJumpWithConsecutiveMediaSequenceNumbersIsOneDiscontinuity(t *testing.T) {
+func TestForcedFailoverWithConsecutiveMediaSequenceNumbersIsOneDiscontinuity(t *testing.T) {
 	next := segment.Info{Number: 1e15 + 41, Discontinuity: true, Timeline: segment.Timeline{SequenceOffset: 1e15}}
 	if actual := countDiscontinuities(segment.Info{Number: 40, DiscontinuityCount: 2}, next); actual != 3 {
 		t.Errorf("countDiscontinuities = %d, expected 3", actual)

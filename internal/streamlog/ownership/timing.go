@@ -73,9 +73,9 @@ const (
 	// isolationTimeout is the time without a renewal of the lease and without a quorum of votes
 	// after which a server no longer vouches for its epochs.
 	isolationTimeout = 7 * time.Second
-	// jumpDelay is the silence of a holder after which its epoch may be closed without a seal.
+	// forcedFailoverDelay is the silence of a holder after which its epoch may be closed without a seal.
 	// It covers isolationTimeout and confirmationLifetime.
-	jumpDelay = isolationTimeout + confirmationLifetime
+	forcedFailoverDelay = isolationTimeout + confirmationLifetime
 
 	// broadcastTimeout ends a broadcast that has stopped uploading.
 	broadcastTimeout = 90 * time.Second

@@ -10,13 +10,13 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
 
-// resolution is the tail report of one witness of an unresolved range, or a retried upload that
+// resolution is the tail report of one unreported holder of an unresolved range, or a retried upload that
 // matches an assignment of the range.
 type resolution struct {
 	epoch uint64
-	// witness is empty for a retried upload, and for a witness that may have had more.
-	witness cluster.NodeID
-	// tail is nil unless the witness stores an entry of the range.
+	// formerHolder is empty for a retried upload, and for a holder that may have had more.
+	formerHolder cluster.NodeID
+	// tail is nil unless the unreported holder stores an entry of the range.
 	tail *unsavedEntry
 	// isExpired closes the range without a report.
 	isExpired bool
@@ -34,7 +34,7 @@ func (rc *recoverer) dateUnresolvedRanges() {
 }
 
 // buildUnresolvedRange returns the positions from the start of unused that the current epoch may have assigned.
-// The ceiling of a restored record may be outdated.
+// The reserved limit of a restored record may be outdated.
 func (rc *recoverer) buildUnresolvedRange(unused metadata.EpochRange) metadata.EpochRange {
 	s := rc.stream
 	hasReported := func(holder metadata.Holder) bool {
@@ -42,10 +42,10 @@ func (rc *recoverer) buildUnresolvedRange(unused metadata.EpochRange) metadata.E
 		return report != nil && report.hasEntries
 	}
 	return metadata.EpochRange{
-		Epoch: s.record.Epoch, First: unused.First, FirstOffset: unused.FirstOffset, Last: max(unused.Last, s.node.numberFloor),
+		Epoch: s.record.Epoch, First: unused.First, FirstOffset: unused.FirstOffset, Last: max(unused.Last, s.node.minNumber),
 		Unresolved: true, BroadcastID: s.record.BroadcastID,
 		Owner: s.record.Owner.ID, Backup: s.record.Backup.ID,
-		Witnesses: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
+		UnreportedHolders: slices.DeleteFunc([]metadata.Holder{s.record.Owner, s.record.Backup}, hasReported),
 	}
 }
 
@@ -70,14 +70,14 @@ func (rc *recoverer) findInterruptedRange(broadcastID string) (metadata.EpochRan
 	return rc.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.BroadcastID == broadcastID })
 }
 
-// queryWitnesses asks for the tails and assignments of the unresolved ranges. A witness may still
+// queryUnreportedHolders asks for the tails and assignments of the unresolved ranges. An unreported holder may still
 // be running, and no seal has stopped it, so the query also makes it read the record.
-func (rc *recoverer) queryWitnesses() {
+func (rc *recoverer) queryUnreportedHolders() {
 	s := rc.stream
-	if s.role != roleOwner || rc.resolution != nil || s.node.now.Before(rc.nextWitnessQueryAt) {
+	if s.role != roleOwner || rc.resolution != nil || s.node.now.Before(rc.nextTailQueryAt) {
 		return
 	}
-	rc.nextWitnessQueryAt = s.node.now.Add(tailQueryInterval)
+	rc.nextTailQueryAt = s.node.now.Add(tailQueryInterval)
 	for _, r := range s.record.Ranges {
 		if r.Unresolved && r.Last > s.window.expiredThrough {
 			// Numbers expire in ascending order, so a retry of a lower one can keep the range beyond its own expiry.
@@ -85,40 +85,40 @@ func (rc *recoverer) queryWitnesses() {
 				rc.resolution = &resolution{epoch: r.Epoch, isExpired: true}
 			}
 			rc.queryObservers(r)
-			for _, witness := range r.Witnesses {
-				rc.sendTailQuery(witness, r.Epoch, 0)
+			for _, formerHolder := range r.UnreportedHolders {
+				rc.sendTailQuery(formerHolder, r.Epoch, 0)
 			}
 		}
 	}
 }
 
-// handleWitnessReport accepts an empty disk only as the last witness. Two empty disks prove nothing.
+// handleFormerHolderReport accepts an empty disk only as the last unreported holder. Two empty disks prove nothing.
 // The same holds for a disk whose newest entry is damaged, but its intact entries are saved.
-func (rc *recoverer) handleWitnessReport(from cluster.NodeID, epoch uint64, report *tailReport) {
+func (rc *recoverer) handleFormerHolderReport(from cluster.NodeID, epoch uint64, report *tailReport) {
 	r, found := rc.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.Epoch == epoch })
-	isWitness := slices.ContainsFunc(r.Witnesses, func(witness metadata.Holder) bool { return witness.ID == from })
-	if !found || !isWitness || rc.stream.role != roleOwner || rc.resolution != nil {
+	isUnreported := slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == from })
+	if !found || !isUnreported || rc.stream.role != roleOwner || rc.resolution != nil {
 		return
 	}
-	rc.stream.activity.adoptWitnessIdleTime(r, report)
+	rc.stream.activity.adoptReportedIdleTime(r, report)
 	reported := resolution{epoch: epoch}
-	if report.hasEntries || len(r.Witnesses) == 1 {
-		reported.witness = from
+	if report.hasEntries || len(r.UnreportedHolders) == 1 {
+		reported.formerHolder = from
 	}
 	if report.newest != nil && report.newest.GetPosition() >= r.First {
 		reported.tail = report.newest
 	}
-	if reported.witness != "" || reported.tail != nil {
+	if reported.formerHolder != "" || reported.tail != nil {
 		rc.resolution = &reported
 	}
 }
 
-func isSameUpload(record metadata.SegmentRecord, request *Request) bool {
-	return request.Part == nil && request.Rendition == "" && record.BroadcastID == request.BroadcastID && record.Index == request.Index && record.Digest == request.Digest
+func isSameUpload(header metadata.EntryHeader, request *Request) bool {
+	return request.Part == nil && request.Rendition == "" && header.BroadcastID == request.BroadcastID && header.Index == request.Index && header.Digest == request.Digest
 }
 
 // resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
-// has assigned a position. The assignment and the body then equal a witness's tail, and request waits
+// has assigned a position. The assignment and the body then equal an unreported holder's tail, and request waits
 // until a new epoch has saved them.
 func (rc *recoverer) resolveByUpload(request *Request) bool {
 	r, found := rc.findInterruptedRange(request.BroadcastID)
@@ -133,7 +133,7 @@ func (rc *recoverer) resolveByUpload(request *Request) bool {
 }
 
 // applyTo closes the positions up to r.tail, so that the holders repair them. After the
-// last witness, the other positions of the range are known to be unused.
+// last unreported holder, the other positions of the range are known to be unused.
 func (r *resolution) applyTo(record *metadata.StreamRecord) {
 	var ranges []metadata.EpochRange
 	for _, current := range record.Ranges {
@@ -142,10 +142,10 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 				continue
 			}
 			if r.tail != nil {
-				ranges, current = append(ranges, current.EndAt(r.tail.SegmentRecord)), current.StartAfter(r.tail.SegmentRecord)
+				ranges, current = append(ranges, current.EndAt(r.tail.EntryHeader)), current.StartAfter(r.tail.EntryHeader)
 			}
-			current.Witnesses = slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness metadata.Holder) bool { return witness.ID == r.witness })
-			if len(current.Witnesses) == 0 {
+			current.UnreportedHolders = slices.DeleteFunc(slices.Clone(current.UnreportedHolders), func(formerHolder metadata.Holder) bool { return formerHolder.ID == r.formerHolder })
+			if len(current.UnreportedHolders) == 0 {
 				continue
 			}
 		}
@@ -153,7 +153,7 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 	}
 	record.Ranges = ranges
 	if r.tail != nil && r.tail.GetPosition() > record.Tail.GetPosition() {
-		record.Tail = r.tail.SegmentRecord
+		record.Tail = r.tail.EntryHeader
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A jump needs a quorum of the previous voters too, until the backup knows the next.
+// A forced failover needs a quorum of the previous voters too, until the backup knows the next.
 func TestVotersChangeWhileTheBackupLacksTheMetadataStore(t *testing.T) {
 	sim := newSimulation(1, 1, 8)
 	early, late := sim.servers[:4], sim.servers[4:]
@@ -33,7 +33,7 @@ func TestVotersChangeOnceTheMetadataStoreIsNoLongerFull(t *testing.T) {
 		t.Errorf("%d swaps went to the full store, expected only the one that finds it full", sim.refusedSwapCount)
 	}
 	sim.record.IsReadOnly = false
-	if sim.expectSaves(10 * time.Second); slices.Contains(sim.record.Voters, lost) || sim.record.PreviousJumpQuorum > 0 {
+	if sim.expectSaves(10 * time.Second); slices.Contains(sim.record.Voters, lost) || sim.record.PreviousForcedFailoverQuorum > 0 {
 		t.Errorf("record = %+v, expected other voters", sim.record)
 	}
 	sim.requireNoViolation(t)

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// maxVoters is even, so that a jump outlasts the loss of both holders' regions, or of one of two.
+	// maxVoters is even, so that a forced failover outlasts the loss of both holders' regions, or of one of two.
 	maxVoters = 6
-	// minJumpQuorum is the size of a pair. Fewer servers could not continue the stream anyway.
-	minJumpQuorum = 2
+	// minForcedFailoverQuorum is the size of a pair. Fewer servers could not continue the stream anyway.
+	minForcedFailoverQuorum = 2
 )
 
 // voterSet has the values of the record's Voters and ColocatedVoters. It is read-only.
@@ -39,11 +39,13 @@ func (c *voterCache) getVoters(roster *cluster.Roster, ownerID, backupID cluster
 	return c.byHolders[holders]
 }
 
-func countJumpQuorum(voterCount int) int { return max((voterCount+1)/2, minJumpQuorum) }
+func countForcedFailoverQuorum(voterCount int) int {
+	return max((voterCount+1)/2, minForcedFailoverQuorum)
+}
 
 // selectVoters returns running servers other than the holders, at most one of each failure domain. The pair's quorum
 // therefore outlasts the loss of any domain. At least half of the voters are outside the holders' regions and
-// domains if a pair could continue there, so the quorum for a jump outlasts the loss of those.
+// domains if a pair could continue there, so the quorum for a forced failover outlasts the loss of those.
 // In a cluster of one domain, each server counts as a domain.
 func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (voters voterSet) {
 	owner, _ := roster.GetMember(ownerID)
@@ -68,7 +70,7 @@ func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (vot
 		return member.Region == owner.Region || member.Region == backup.Region || holderByDomain[getDomain(member)] != ""
 	}
 	insideLimit := maxVoters
-	if outsideCount := len(slices.DeleteFunc(slices.Clone(independent), isInside)); outsideCount >= minJumpQuorum {
+	if outsideCount := len(slices.DeleteFunc(slices.Clone(independent), isInside)); outsideCount >= minForcedFailoverQuorum {
 		insideLimit = min(outsideCount, maxVoters/2)
 	}
 	for _, member := range slices.Concat(independent, colocated) {
@@ -127,7 +129,7 @@ func mergeColocatedVoters(previous, next map[cluster.NodeID]cluster.NodeID) map[
 }
 
 // replaceVoters changes the voters within the epoch. A seal would stop the stream if the metadata store
-// failed before the swap. A holder may count either set until it learns of the new one, so a jump needs a
+// failed before the swap. A holder may count either set until it learns of the new one, so a forced failover needs a
 // quorum of both until then. The owner's lease outlasts the trust that the previous set has given.
 func (co *coordinator) replaceVoters() {
 	s := co.stream
@@ -135,19 +137,19 @@ func (co *coordinator) replaceVoters() {
 		return
 	}
 	next := s.record
-	if next.PreviousJumpQuorum > 0 {
+	if next.PreviousForcedFailoverQuorum > 0 {
 		if s.detector.partnerRevision >= next.Revision {
-			next.PreviousVoters, next.PreviousJumpQuorum = nil, 0
+			next.PreviousVoters, next.PreviousForcedFailoverQuorum = nil, 0
 			s.access.updateRecord(next)
 		}
 		return
 	}
 	voters := s.node.voters.getVoters(s.node.membership.GetRoster(), next.Owner.ID, next.Backup.ID)
-	if next.JumpQuorum > 0 && slices.Equal(voters.processes, next.Voters) {
+	if next.ForcedFailoverQuorum > 0 && slices.Equal(voters.processes, next.Voters) {
 		co.votersDueAt = time.Time{}
 	} else if co.areVotersDue() {
-		next.PreviousVoters, next.PreviousJumpQuorum = next.Voters, next.JumpQuorum
-		next.Voters, next.JumpQuorum = voters.processes, countJumpQuorum(len(voters.processes))
+		next.PreviousVoters, next.PreviousForcedFailoverQuorum = next.Voters, next.ForcedFailoverQuorum
+		next.Voters, next.ForcedFailoverQuorum = voters.processes, countForcedFailoverQuorum(len(voters.processes))
 		next.ColocatedVoters = mergeColocatedVoters(next.ColocatedVoters, voters.colocated)
 		co.votersDueAt = time.Time{}
 		s.access.updateRecord(next)
@@ -165,7 +167,7 @@ func (co *coordinator) areVotersDue() bool {
 			runningCount++
 		}
 	}
-	if runningCount > max(countPairQuorum(s.record), s.record.JumpQuorum) {
+	if runningCount > max(countPairQuorum(s.record), s.record.ForcedFailoverQuorum) {
 		return co.isRebalanceTime()
 	}
 	if co.votersDueAt.IsZero() { // The delay lets one change cover servers that start or stop together.

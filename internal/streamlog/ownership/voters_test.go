@@ -49,7 +49,7 @@ func TestVotersSpreadToALaterRegion(t *testing.T) {
 	sim.requireNoViolation(t)
 }
 
-func TestBackupWithOutdatedVotersSavesNothingAfterAJump(t *testing.T) {
+func TestBackupWithOutdatedVotersSavesNothingAfterAForcedFailover(t *testing.T) {
 	sim := newSimulation(1, 1, 10)
 	early, late := sim.servers[:4], sim.servers[4:]
 	sim.startBroadcastWithout(late)

@@ -12,13 +12,13 @@ import (
 )
 
 // The record names the voters of its epoch. A voter votes for the pair, which then continues without a
-// lease, or for a jump. The two quorums add up to more than the voters, so they intersect. A vote for a
-// jump is final, and waits until the voter's votes for the pair have expired.
+// lease, or for a forced failover. The two quorums add up to more than the voters, so they intersect. A vote for a
+// forced failover is final, and waits until the voter's votes for the pair have expired.
 
 // ballot is how this process has voted on one stream.
 type ballot struct {
 	pairVoteAt time.Time
-	// closedEpoch is the highest epoch for which a jump was requested. It is kept until the process ends.
+	// closedEpoch is the highest epoch for which a forced failover was requested. It is kept until the process ends.
 	closedEpoch uint64
 }
 
@@ -32,13 +32,13 @@ type pairVotes struct {
 	isRefused bool
 }
 
-// countPairQuorum returns the least number of voters that includes one of each quorum for a jump. A record
-// of an earlier release has no voters and a JumpQuorum of 0, so its pair depends on its leases.
+// countPairQuorum returns the least number of voters that includes one of each quorum for a forced failover. A record
+// of an earlier release has no voters and a ForcedFailoverQuorum of 0, so its pair depends on its leases.
 func countPairQuorum(record metadata.StreamRecord) int {
-	return len(record.Voters) - record.JumpQuorum + 1
+	return len(record.Voters) - record.ForcedFailoverQuorum + 1
 }
 
-// getVotedAt returns the last time from which votes exclude a jump for jumpDelay.
+// getVotedAt returns the last time from which votes exclude a forced failover for forcedFailoverDelay.
 func (d *failureDetector) getVotedAt() time.Time {
 	if countPairQuorum(d.stream.record) <= 0 {
 		return d.stream.node.now
@@ -50,7 +50,7 @@ func (d *failureDetector) getVotedAt() time.Time {
 // even if the record is unreadable.
 func (d *failureDetector) needsVotes() bool {
 	n := d.stream.node
-	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < jumpDelay || !d.isVerified()
+	return n.now.Sub(n.isolation.contactAt) >= voterPollDelay || n.now.Sub(n.isolation.isolatedAt) < forcedFailoverDelay || !d.isVerified()
 }
 
 // voteForPair answers the request of a holder.
@@ -64,7 +64,7 @@ func (n *Node) voteForPair(request *logpb.StreamEpoch) *logpb.PairVote {
 	return &logpb.PairVote{Stream: request.Stream, Epoch: request.Epoch, Granted: isGranted}
 }
 
-// handlePairVote ignores a restarted voter, which has forgotten its votes for jumps. A pair with a single voter
+// handlePairVote ignores a restarted voter, which has forgotten its votes for forced failovers. A pair with a single voter
 // needs no vote, so that it outlasts that voter. It therefore seals the epoch if any process of that voter refuses.
 func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.PairVote, sentAt time.Time) {
 	index, quorum := slices.Index(d.stream.record.Voters, voter), countPairQuorum(d.stream.record)
@@ -84,53 +84,53 @@ func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.Pair
 	d.votes.quorumAt = newestFirst[quorum-1]
 }
 
-// requestJumpVotes asks the voters shortly before the jump is due, because a request ends their votes for the pair.
-func (rc *recoverer) requestJumpVotes() {
+// requestForcedFailoverVotes asks the voters shortly before the forced failover is due, because a request ends their votes for the pair.
+func (rc *recoverer) requestForcedFailoverVotes() {
 	s := rc.stream
 	r, now := rc.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.silentSince) < jumpDelay-tailQueryInterval || !rc.needsJumpVotes() || rc.hasRunningHolder() {
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.unresponsiveSince) < forcedFailoverDelay-tailQueryInterval || !rc.needsForcedFailoverVotes() || rc.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)
 	for _, voter := range slices.Concat(s.record.Voters, s.record.PreviousVoters) {
-		if r.jumpVotes[voter] != s.record.Revision {
-			request := &logpb.JumpVoteRequest{Epoch: s.record.Epoch, Revision: s.record.Revision}
-			s.sendMessage(voter.ID, &logpb.Message{Kind: &logpb.Message_JumpVoteRequest{JumpVoteRequest: request}}, nil)
+		if r.forcedFailoverVotes[voter] != s.record.Revision {
+			request := &logpb.ForcedFailoverVoteRequest{Epoch: s.record.Epoch, Revision: s.record.Revision}
+			s.sendMessage(voter.ID, &logpb.Message{Kind: &logpb.Message_ForcedFailoverVoteRequest{ForcedFailoverVoteRequest: request}}, nil)
 		}
 	}
 }
 
-// needsJumpVotes reports whether votes can close the epoch. A request in any other case could only stop a running pair.
-func (rc *recoverer) needsJumpVotes() bool {
+// needsForcedFailoverVotes reports whether votes can close the epoch. A request in any other case could only stop a running pair.
+func (rc *recoverer) needsForcedFailoverVotes() bool {
 	record := rc.stream.record
-	canReachQuorum := len(record.Voters) >= record.JumpQuorum && len(record.PreviousVoters) >= record.PreviousJumpQuorum
+	canReachQuorum := len(record.Voters) >= record.ForcedFailoverQuorum && len(record.PreviousVoters) >= record.PreviousForcedFailoverQuorum
 	return rc.mayHoldersBeDuplicates() || (canReachQuorum && len(rc.recovery.tailReports) < 2)
 }
 
-// voteForJump ends the votes for the pair of epoch, and reports whether the last one has expired. It assumes that an
+// voteForForcedFailover ends the votes for the pair of epoch, and reports whether the last one has expired. It assumes that an
 // earlier process of this server has voted for the pair until this one started.
-func (n *Node) voteForJump(stream string, epoch uint64) bool {
+func (n *Node) voteForForcedFailover(stream string, epoch uint64) bool {
 	cast := n.ballots[stream]
 	cast.closedEpoch = max(cast.closedEpoch, epoch)
 	n.ballots[stream] = cast
-	return n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= jumpDelay
+	return n.now.Sub(timing.GetLater(cast.pairVoteAt, n.startedAt)) >= forcedFailoverDelay
 }
 
-func (n *Node) handleJumpVoteRequest(from cluster.NodeID, stream string, request *logpb.JumpVoteRequest) {
-	if n.voteForJump(stream, request.Epoch) {
-		vote := &logpb.JumpVote{Revision: request.Revision, BootId: uint64(n.self.BootID)}
-		n.sendMessage(from, &logpb.Message{Stream: stream, Kind: &logpb.Message_JumpVote{JumpVote: vote}}, nil)
+func (n *Node) handleForcedFailoverVoteRequest(from cluster.NodeID, stream string, request *logpb.ForcedFailoverVoteRequest) {
+	if n.voteForForcedFailover(stream, request.Epoch) {
+		vote := &logpb.ForcedFailoverVote{Revision: request.Revision, BootId: uint64(n.self.BootID)}
+		n.sendMessage(from, &logpb.Message{Stream: stream, Kind: &logpb.Message_ForcedFailoverVote{ForcedFailoverVote: vote}}, nil)
 	}
 }
 
-func (rc *recoverer) handleJumpVote(from cluster.NodeID, vote *logpb.JumpVote) {
+func (rc *recoverer) handleForcedFailoverVote(from cluster.NodeID, vote *logpb.ForcedFailoverVote) {
 	if rc.recovery != nil && vote.Revision == rc.stream.record.Revision {
-		rc.recovery.jumpVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
+		rc.recovery.forcedFailoverVotes[metadata.Holder{ID: from, BootID: cluster.BootID(vote.BootId)}] = vote.Revision
 	}
 }
 
 func (n *Node) expireBallots() {
 	maps.DeleteFunc(n.ballots, func(_ string, cast ballot) bool {
-		return cast.closedEpoch == 0 && n.now.Sub(cast.pairVoteAt) > jumpDelay
+		return cast.closedEpoch == 0 && n.now.Sub(cast.pairVoteAt) > forcedFailoverDelay
 	})
 }

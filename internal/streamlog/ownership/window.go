@@ -22,7 +22,7 @@ type uploadKey struct {
 
 // entry is a whole segment, or consecutive parts of one, in the log of this server.
 type entry struct {
-	metadata.SegmentRecord
+	metadata.EntryHeader
 	durable bool
 	// isWriting is true during the write of the entry or of its replacement. The entry is not deleted meanwhile.
 	isWriting bool
@@ -36,8 +36,8 @@ type entry struct {
 	// saved is true once the entry is known to be the content of its position. Otherwise the entry
 	// may be an orphan. Only entries that are both durable and saved are served.
 	saved bool
-	// hasReceipt is true if the log may have a receipt of the entry.
-	hasReceipt bool
+	// hasCommitMarker is true if the log may have a commit marker of the entry.
+	hasCommitMarker bool
 	// holderEpoch is StoredSegment.HolderEpoch.
 	holderEpoch uint64
 	// restored is true if the entry was in the log at process start.
@@ -50,8 +50,8 @@ type entry struct {
 	isPostponed bool
 }
 
-func newEntry(now time.Time, record metadata.SegmentRecord, saved bool) *entry {
-	e := &entry{SegmentRecord: record, saved: saved, savedAt: now}
+func newEntry(now time.Time, header metadata.EntryHeader, saved bool) *entry {
+	e := &entry{EntryHeader: header, saved: saved, savedAt: now}
 	e.startRetention(now.Add(Retention))
 	return e
 }
@@ -128,10 +128,10 @@ func (w *window) enterEpoch(previous metadata.StreamRecord) {
 	for _, e := range w.entries {
 		wasSaved := e.saved
 		if w.reconcileEntry(e); !wasSaved && s.role != roleNone && w.byPosition[e.GetPosition()] == e {
-			s.appender.storeReceipt(e) // The swap has saved it, and the metadata store may lose the record.
+			s.appender.storeCommitMarker(e) // The swap has saved it, and the metadata store may lose the record.
 		}
 	}
-	// The first proof after a jump may cause the first delivery of the newest segment.
+	// The first proof after a forced failover may cause the first delivery of the newest segment.
 	if number, isKnown := findNewestWholeNumber(record, record.Tail, 0); isKnown && mayHaveNewerSegment(previous, number) {
 		w.postponeExpiry(w.findStartPosition(number), now.Add(Retention))
 	}
@@ -158,7 +158,7 @@ func (w *window) isDurable(key entryKey) bool {
 // known to be saved, because a lost epoch may have assigned its position again. A damaged entry counts as
 // absent. One with an I/O error does not, because its position would then be taken for unused.
 func (w *window) mayBeTail(e *entry) bool {
-	return e.readFailure != readFailureDamage && (e.saved || e.GetPosition() > w.stream.node.numberFloor)
+	return e.readFailure != readFailureDamage && (e.saved || e.GetPosition() > w.stream.node.minNumber)
 }
 
 // findNewestEntry returns the newest entry of epoch that mayBeTail, or nil.
@@ -262,7 +262,7 @@ func (w *window) findDuePosition(now time.Time) uint64 {
 }
 
 // expireDueEntries applies this server's clock. A backup follows its owner, which knows of every acknowledgement.
-// It outlasts any retry at a silent owner, but must not wait for a new epoch, which may need its disk space.
+// It outlasts any retry at an unresponsive owner, but must not wait for a new epoch, which may need its disk space.
 func (w *window) expireDueEntries() {
 	s := w.stream
 	now := s.node.now
@@ -282,31 +282,31 @@ func (w *window) keepWholeSegment(due uint64) uint64 {
 		due = min(due, findOpenStartPosition(s.tail)-1)
 	}
 	if e := w.byPosition[due]; e != nil && (w.byNumber[e.Number] != e || (e.Multiplex != nil && len(e.Multiplex.Pending) > 0)) {
-		return findOpenStartPosition(e.SegmentRecord) - 1
+		return findOpenStartPosition(e.EntryHeader) - 1
 	}
 	return due
 }
 
-// findOpenStartPosition returns the first position of the lowest number that an entry after record can continue.
-func findOpenStartPosition(record metadata.SegmentRecord) uint64 {
-	if record.Multiplex != nil && len(record.Multiplex.Pending) > 0 {
-		return record.Multiplex.Pending[0].StartPosition
+// findOpenStartPosition returns the first position of the lowest number that an entry after header can continue.
+func findOpenStartPosition(header metadata.EntryHeader) uint64 {
+	if header.Multiplex != nil && len(header.Multiplex.Pending) > 0 {
+		return header.Multiplex.Pending[0].StartPosition
 	}
-	return record.GetStartPosition()
+	return header.GetStartPosition()
 }
 
 // restoreEntry indexes an entry found at process start. Its age is unknown, because the wall
 // clock may have been stepped, so its retention starts again.
-func (w *window) restoreEntry(header *logpb.StoredSegment, stored segmentlog.Entry) {
+func (w *window) restoreEntry(storedHeader *logpb.StoredSegment, stored segmentlog.Entry) {
 	s := w.stream
-	record := logpb.DecodeSegment(header.Segment)
-	restored := newEntry(s.node.now, record, header.Saved)
-	restored.holderEpoch = max(header.HolderEpoch, record.Epoch) // Entries of 074a7c2 have no HolderEpoch.
+	header := logpb.DecodeSegment(storedHeader.Segment)
+	restored := newEntry(s.node.now, header, storedHeader.Saved)
+	restored.holderEpoch = max(storedHeader.HolderEpoch, header.Epoch) // Entries of 074a7c2 have no HolderEpoch.
 	restored.durable, restored.restored, restored.isUnsynced, restored.precedesDamage = true, true, stored.IsUnsynced, stored.PrecedesDamage
 	restored.savedAt = s.node.now.Add(-segment.WindowDuration)
 	w.addEntry(restored)
 	// An owner assigns a position only after the previous one is saved.
-	w.markSaved(s.node.now, entryKey{record.Epoch, record.GetPosition() - 1})
+	w.markSaved(s.node.now, entryKey{header.Epoch, header.GetPosition() - 1})
 }
 
 // expireThrough deletes all entries up to position.

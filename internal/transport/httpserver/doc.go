@@ -8,7 +8,7 @@
 //
 // A GET, DELETE or OPTIONS without a body, which arrives in one read of at most 2 KiB, is answered by a shared worker.
 // Its connection has no goroutine while it is idle or its live poll is held. Any other request passes its connection
-// to net/http for good. The handlers are the same, but each request then costs more. Performance (docs/performance.md)
+// to net/http permanently. The handlers are the same, but each request then costs more. Performance (docs/performance.md)
 // describes the write paths and their cost.
 //
 // # Restarts

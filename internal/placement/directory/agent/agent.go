@@ -165,7 +165,7 @@ func (a *Agent) WaitUntilReady(ctx context.Context) {
 		})
 }
 
-// IsIsolated reports whether a directory node has recently found the server's region cut off from
+// IsIsolated reports whether a directory node has recently found the server's region partitioned from
 // all others.
 func (a *Agent) IsIsolated() bool {
 	isolatedAt := a.isolatedAt.Load()

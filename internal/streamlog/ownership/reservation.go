@@ -10,7 +10,7 @@ import (
 const (
 	// A reservation of positions lasts about reservedTime, and is renewed when half of it is used.
 	reservedTime = 48 * time.Hour
-	// maxReservedCount keeps jumps and takedowns below the million positions a second that a restore assumes.
+	// maxReservedCount keeps forced failovers and takedowns below the million positions a second that a restore assumes.
 	maxReservedCount = 100_000
 	// Parts of 90 ms need maxPartReservedCount for reservedTime. An epoch gets that many only after partReservationDelay,
 	// which keeps that assumption.
@@ -24,8 +24,8 @@ func (a *appender) canUpdateBroadcast() bool {
 	return s.role == roleOwner && s.isOpen() && s.record.Live && s.tail.Epoch == s.record.Epoch && s.coordinator.transition == nil && s.access.canSwap()
 }
 
-// extendCeiling reserves positions long before the owner needs them.
-func (a *appender) extendCeiling() {
+// extendReservedLimit reserves positions long before the owner needs them.
+func (a *appender) extendReservedLimit() {
 	s := a.stream
 	if !a.canUpdateBroadcast() {
 		return
@@ -35,10 +35,10 @@ func (a *appender) extendCeiling() {
 		limit = maxPartReservedCount
 	}
 	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)
-	if next+count/2 > s.record.Ceiling {
+	if next+count/2 > s.record.ReservedLimit {
 		extended := s.record
-		extended.Ceiling = next + count
-		extended.Playlist.SequenceCeiling = s.getNextNumber() + count - extended.Playlist.SequenceOffset
+		extended.ReservedLimit = next + count
+		extended.Playlist.ReservedSequenceLimit = s.getNextNumber() + count - extended.Playlist.SequenceOffset
 		s.access.updateRecord(extended)
 	}
 }
@@ -47,7 +47,7 @@ func countReservedPositions(uploadDuration time.Duration) uint64 {
 	return uint64(reservedTime / cmp.Or(uploadDuration, DefaultDuration))
 }
 
-// getUploadDuration returns the mean duration of the uploads of the segment of record.
-func getUploadDuration(record metadata.SegmentRecord) time.Duration {
-	return record.Duration / time.Duration(max(record.PartCount, 1))
+// getUploadDuration returns the mean duration of the uploads of the segment of header.
+func getUploadDuration(header metadata.EntryHeader) time.Duration {
+	return header.Duration / time.Duration(max(header.PartCount, 1))
 }

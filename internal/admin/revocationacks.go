@@ -33,7 +33,7 @@ func (r Revoker) waitForEvidence(ctx context.Context, revocation metadata.Revoca
 	}
 	isRepeated := false
 	return repeatUntilConfirmed(ctx, func() *evidence {
-		if isRepeated { // A failover may have replaced a silent owner.
+		if isRepeated { // A failover may have replaced an unresponsive owner.
 			if current, err := r.ReadRevocation(ctx, revocation.Stream); err == nil && current.Record.Owner.ID != "" {
 				revocation = current
 			}
@@ -44,18 +44,18 @@ func (r Revoker) waitForEvidence(ctx context.Context, revocation metadata.Revoca
 }
 
 func repeatUntilConfirmed(ctx context.Context, collect func() *evidence) error {
-	var silentIDs []cluster.NodeID
+	var unresponsiveIDs []cluster.NodeID
 	for isFirst := true; ; isFirst = false {
 		found := collect()
 		if found.isSufficient() {
 			return nil
 		}
 		if ctx.Err() == nil || isFirst { // The end of ctx makes every server seem silent.
-			silentIDs = found.listSilentIDs()
+			unresponsiveIDs = found.listUnresponsiveIDs()
 		}
 		if !timing.SleepFor(ctx, deliveryRetryDelay) {
 			return fmt.Errorf("%w: the servers %q do not answer, and may still save or serve stream %q; start them, or run `bitlark remove` for those that have stopped permanently",
-				errUnconfirmed, silentIDs, found.record.Stream)
+				errUnconfirmed, unresponsiveIDs, found.record.Stream)
 		}
 	}
 }
@@ -63,26 +63,26 @@ func repeatUntilConfirmed(ctx context.Context, collect func() *evidence) error {
 // collectEvidence sends revocation to the servers that required names, until the evidence suffices or deliveryTimeout has passed.
 func (r Revoker) collectEvidence(ctx context.Context, revocation metadata.Revocation, required evidence) *evidence {
 	found := &required
-	revocation.Epoch, found.roster, found.receipts = found.record.Epoch, r.GetRoster(), make(map[cluster.NodeID]receipt)
-	if r.collectReceipts(ctx, revocation, found); !found.isSufficient() {
+	revocation.Epoch, found.roster, found.acks = found.record.Epoch, r.GetRoster(), make(map[cluster.NodeID]revocationAck)
+	if r.collectAcks(ctx, revocation, found); !found.isSufficient() {
 		r.readRegistrations(ctx, found)
 	}
 	return found
 }
 
-// collectReceipts reaches each holder both directly and through its partner.
-func (r Revoker) collectReceipts(ctx context.Context, revocation metadata.Revocation, found *evidence) {
+// collectAcks reaches each holder both directly and through its partner.
+func (r Revoker) collectAcks(ctx context.Context, revocation metadata.Revocation, found *evidence) {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	var mu sync.Mutex // Guards found.
-	requestReceipt := func(via, to cluster.NodeID) {
+	requestAck := func(via, to cluster.NodeID) {
 		answer, err := sendRevocation(ctx, r.Transport, revocation, via, to)
 		if err != nil {
 			return
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if found.receipts[to] = answer; found.isSufficient() {
+		if found.acks[to] = answer; found.isSufficient() {
 			cancel()
 		}
 	}
@@ -91,11 +91,11 @@ func (r Revoker) collectReceipts(ctx context.Context, revocation metadata.Revoca
 	for _, process := range processes {
 		partner, isHolder := partners[process.ID]
 		if isHolder {
-			requests.Go(func() { requestReceipt(partner, process.ID) })
+			requests.Go(func() { requestAck(partner, process.ID) })
 		}
 		requests.Go(func() {
 			if isHolder || timing.SleepFor(ctx, voterDelay) {
-				requestReceipt(process.ID, process.ID)
+				requestAck(process.ID, process.ID)
 			}
 		})
 	}

@@ -9,7 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
-func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
+func TestWipedFormerHolderDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 	for name, test := range map[string]struct {
 		// broadcastID and index select the upload after the loss of the disks. Without one, a former holder returns.
 		broadcastID string
@@ -33,25 +33,25 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 			sim.runFor(15 * time.Second)
 			saveUpload("a", 1)
 			sim.runFor(time.Second)
-			witnesses := sim.listHolders()
-			sim.cutLinks(witnesses, sim.listOtherServers(witnesses...), sim.now.Add(2*time.Second)) // The last known assignment is index 1.
+			unreportedHolders := sim.listHolders()
+			sim.cutLinks(unreportedHolders, sim.listOtherServers(unreportedHolders...), sim.now.Add(2*time.Second)) // The last known assignment is index 1.
 			lostNumber := saveUpload("a", 2)
-			for _, witness := range witnesses {
-				witness.crashProcess(time.Second)
-				witness.disk, witness.residue, witness.heldStreams = disk{}, disk{}, nil
+			for _, formerHolder := range unreportedHolders {
+				formerHolder.crashProcess(time.Second)
+				formerHolder.disk, formerHolder.residue, formerHolder.heldStreams = disk{}, disk{}, nil
 			}
 			sim.runFor(3 * time.Second)
-			witnesses[0].node.InspectStream(sim.now, streamName)
+			unreportedHolders[0].node.InspectStream(sim.now, streamName)
 			if sim.runFor(5 * time.Second); test.broadcastID == "" {
 				formerHolder.startProcess()
 			} else {
 				sim.runFor(10 * time.Second) // Holders with empty disks wait that long for their voter.
 				saveUpload(test.broadcastID, test.index)
 			}
-			if sim.runFor(10 * time.Second); len(witnesses[0].disk) == 0 {
-				t.Fatalf("witness %s has no entry under record %+v", witnesses[0].member.ID, sim.record)
+			if sim.runFor(10 * time.Second); len(unreportedHolders[0].disk) == 0 {
+				t.Fatalf("unreported holder %s has no entry under record %+v", unreportedHolders[0].member.ID, sim.record)
 			}
-			witnesses[0].crashProcess(time.Second)
+			unreportedHolders[0].crashProcess(time.Second)
 			sim.runFor(15 * time.Second)
 			owner := sim.listHolders()[0]
 			status := owner.lookUpSegment(lostNumber).Status
@@ -64,7 +64,7 @@ func TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart(t *testing.T) {
 }
 
 // A failed write may reappear after a restart, marked as saved. The backup's silence about it must not close the range.
-func TestWitnessWithAFailedWriteDoesNotCloseARange(t *testing.T) {
+func TestFormerHolderWithAFailedWriteDoesNotCloseARange(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.runFor(time.Second)
 	holders := sim.listHolders()
@@ -80,8 +80,8 @@ func TestWitnessWithAFailedWriteDoesNotCloseARange(t *testing.T) {
 		sim.listOtherServers(holders...)[0].node.InspectStream(sim.now, streamName)
 		sim.runFor(2 * time.Second)
 	}
-	if sim.reasonCounts[ownership.ReasonJump] != 1 || len(backup.residue) == 0 {
-		t.Fatalf("epochs = %v and failed writes = %v, expected a jump and one write", sim.reasonCounts, backup.residue)
+	if sim.reasonCounts[ownership.ReasonForcedFailover] != 1 || len(backup.residue) == 0 {
+		t.Fatalf("epochs = %v and failed writes = %v, expected a forced failover and one write", sim.reasonCounts, backup.residue)
 	}
 	if actual := sim.listHolders()[0].lookUpSegment(2).Status; actual != logpb.ReadStatus_READ_STATUS_UNKNOWN {
 		t.Errorf("status of the number of the failed write = %v, expected 503", actual)

@@ -48,14 +48,14 @@ func TestRestartedOwnerServesTheSegmentOfATakeoverAlone(t *testing.T) {
 	}
 }
 
-// The backup has delivered number 2, and the owner has crashed before its receipt.
+// The backup has delivered number 2, and the owner has crashed before its commit marker.
 func TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.hasLostData = true
 	owner, backup := sim.listHolders()[0], sim.listHolders()[1]
 	sim.waitForOutcome(owner.submitRequest(newRequest("a", 1)))
 	for _, entries := range []disk{owner.disk, owner.residue} {
-		maps.DeleteFunc(entries, func(key segmentlog.Key, _ segmentlog.Entry) bool { return isReceipt(key) && key.Number == 2 })
+		maps.DeleteFunc(entries, func(key segmentlog.Key, _ segmentlog.Entry) bool { return isCommitMarker(key) && key.Number == 2 })
 	}
 	backup.disk, backup.residue = disk{}, disk{}
 	sim.restoreRecord(sim.record)
@@ -91,7 +91,7 @@ func TestRestartedBackupWithASlowDiskServesTheSegmentOfATakeoverAlone(t *testing
 }
 
 // The outage of the metadata store prevents the handover that would replace the backup.
-func TestRestartedBackupWhoseReceiptHasFailedServesTheSegmentOfATakeoverAlone(t *testing.T) {
+func TestRestartedBackupWhoseCommitMarkerHasFailedServesTheSegmentOfATakeoverAlone(t *testing.T) {
 	actual := readTakeoverTailAfterCrash(t, 1, func(backup *server, until time.Time) {
 		backup.diskFailsUntil, backup.sim.metadataDownUntil = until, until.Add(time.Hour)
 	})
