@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -20,8 +21,9 @@ const maxBurstTime = timeouts.OwedAge - timeouts.ResumeAllowance
 // or a pending switch.
 type audience struct {
 	// key is that of replica, which has a rendition of stream.
-	key, stream string
-	replica     *replica.Replica
+	key     cluster.ReplicaKey
+	stream  string
+	replica *replica.Replica
 
 	// sampledViewerCount is the number of slots at the last maintenance.
 	sampledViewerCount atomic.Int32

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -41,7 +42,7 @@ func TestRiseInBitrateRefusesOnlyViewersThatExceedTheLink(t *testing.T) {
 								refusalCount.Add(1)
 								return
 							}
-							owed, _ := f.ReadSegment(t.Context(), stream, lastNumber+1)
+							owed, _ := f.ReadSegment(t.Context(), cluster.ReplicaKey(stream), lastNumber+1)
 							if age := time.Since(owed.SavedAt); current.number != owed.Number || age > timeouts.FreshnessBound {
 								t.Errorf("%s after %d: status %d, segment %d, age %v", stream, lastNumber, current.Code, current.number, age)
 								return

@@ -126,14 +126,14 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 	return f
 }
 
-func (f *fixture) LocateStream(context.Context, string) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (f *fixture) LocateStream(context.Context, cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
 	if f.isDirectoryDown.Load() {
 		return cluster.StreamLocation{}, nil, errors.New("no directory node answers")
 	}
 	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 }
 
-func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
+func (f *fixture) ReadSegment(ctx context.Context, key cluster.ReplicaKey, number uint64) (*segment.Segment, error) {
 	if f.isWindowSilent.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -141,11 +141,11 @@ func (f *fixture) ReadSegment(ctx context.Context, stream string, number uint64)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, saved := range f.ladderSegments {
-		if name, selector := cluster.SplitReplicaKey(stream); name == "ladder" && saved.Number == number && saved.IsSelectedBy(selector) {
+		if name, selector := cluster.SplitReplicaKey(key); name == "ladder" && saved.Number == number && saved.IsSelectedBy(selector) {
 			return saved, nil
 		}
 	}
-	return f.streams[stream].segments[number-1], nil
+	return f.streams[string(key)].segments[number-1], nil
 }
 
 func (f *fixture) RouteViewer(ctx context.Context, request placement.RouteRequest) (cluster.Member, time.Duration, error) {

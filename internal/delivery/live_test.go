@@ -233,7 +233,7 @@ func TestBacklogDoesNotDelayOtherStreams(t *testing.T) {
 						if link = current.next; current.Code == http.StatusNoContent {
 							continue
 						}
-						owed, _ := f.ReadSegment(t.Context(), stream, lastNumber+1)
+						owed, _ := f.ReadSegment(t.Context(), cluster.ReplicaKey(stream), lastNumber+1)
 						mustNotSkip := stream == testStream || viewerCount == 4
 						if age := time.Since(owed.SavedAt); current.Code != http.StatusOK || (mustNotSkip && (current.number != owed.Number || age > 3500*time.Millisecond)) || age > 6*time.Second {
 							t.Errorf("%d viewers: %s after %d: status %d, segment %d, age %v", viewerCount, stream, lastNumber, current.Code, current.number, age)

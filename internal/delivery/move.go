@@ -59,7 +59,7 @@ func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBp
 			return
 		}
 		move := placement.RouteRequest{
-			Stream: moved.audience.key, Region: moved.region, Kind: placement.ViewerMoving, ViewerID: moved.viewerID,
+			Stream: string(moved.audience.key), Region: moved.region, Kind: placement.ViewerMoving, ViewerID: moved.viewerID,
 			ExcludedServer: s.options.Self.ID, IsReturning: excessBps <= 0 && !moved.audience.replica.IsDraining(),
 		}
 		if excessBps > 0 {
@@ -101,7 +101,7 @@ func (s *Service) requestMove(move placement.RouteRequest, moved *slot) {
 
 // reserveSlot admits a viewer that is still on server from, and replies once the replica is current and the viewer can connect.
 func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID uint64, reserve *deliverypb.Reserve) {
-	stream, selector := cluster.SplitReplicaKey(reserve.Stream)
+	stream, selector := cluster.SplitReplicaKey(cluster.ReplicaKey(reserve.Stream))
 	session := Session{
 		SessionRequest: SessionRequest{Stream: stream, Rendition: selector, Hops: 1}, service: s, receivedAt: time.Now(),
 		claims: token.Claims{ViewerID: viewerID, Stream: stream}, kind: placement.ViewerMoving, isReservation: true,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
@@ -54,7 +55,7 @@ func (l *sharedLink) recordResponse(f *fixture, stream string, response *httptes
 	outcome := l.outcomes[stream]
 	if isComplete = response.Code == http.StatusOK && response.Body.Len() > 0; isComplete {
 		l.idleAt = timing.GetLater(l.idleAt, time.Now()).Add(timing.ComputeTransferTime(response.Body.Len(), testCapacityBps))
-		saved, _ := f.ReadSegment(f.t.Context(), stream, number)
+		saved, _ := f.ReadSegment(f.t.Context(), cluster.ReplicaKey(stream), number)
 		if outcome.deliveryCount++; l.idleAt.Sub(saved.SavedAt) > timeouts.BodyDeadline {
 			outcome.lateCount++
 		}

@@ -47,7 +47,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 	for source := s.audience.replica; ; {
 		// The proof is read first, because it holds for any later snapshot.
 		proven := provenSnapshot{currentAt: source.GetCurrentAt(), Snapshot: source.GetSnapshot()}
-		if source.GetKey() != proven.Location.Stream && !s.IsPlayer && !s.isReservation { // It gets no further proof.
+		if source.GetKey() != proven.Location.GetReplicaKey() && !s.IsPlayer && !s.isReservation { // It gets no further proof.
 			return proven, nil
 		}
 		releaseAt := proven.currentAt.Add(s.getReleaseAge(time.Since(proven.currentAt)))

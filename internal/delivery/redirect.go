@@ -120,7 +120,7 @@ func (s *Session) confirmOffline(ctx context.Context, request placement.RouteReq
 }
 
 func (s *Session) newRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: s.resolveKey(), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.IsPlayer}
+	request := placement.RouteRequest{Stream: string(s.resolveKey()), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.IsPlayer}
 	if request.Kind != placement.ViewerNew {
 		request.ViewerID = s.claims.ViewerID
 	}

@@ -44,10 +44,12 @@ func hasRendition(source *replica.Replica, selector string) bool {
 }
 
 // resolveKey returns the replica key of the requested rendition, as far as this server knows the broadcast.
-func (s *Session) resolveKey() string { return s.service.options.Hub.ResolveKey(s.Stream, s.Rendition) }
+func (s *Session) resolveKey() cluster.ReplicaKey {
+	return s.service.options.Hub.ResolveKey(s.Stream, s.Rendition)
+}
 
 // GetReplicaKey returns the key of the rendition that the session gets.
-func (s *Session) GetReplicaKey() string { return s.audience.key }
+func (s *Session) GetReplicaKey() cluster.ReplicaKey { return s.audience.key }
 
 func (s *Session) getSelector() string { return cmp.Or(s.servedRendition, s.Rendition) }
 
@@ -71,7 +73,7 @@ func (s *Session) followRendition(ctx context.Context) error {
 	}
 	location, table := current.GetSnapshot().Location, s.service.slots
 	// A viewer whose rendition has ended with its broadcast has none to keep. Its slot grows as after a rise of the declared bitrate.
-	isForced := location.Stream != current.GetKey()
+	isForced := location.GetReplicaKey() != current.GetKey()
 	if isForced || table.canReserve(s.slot, location.SelectRendition(s.Rendition).BitrateBps) { // Otherwise the copy would be useless.
 		ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
 		defer cancel()

@@ -103,7 +103,7 @@ func New(options Options) *Service {
 	}
 	service.slots = &slotTable{
 		options: &service.options, sampledAt: time.Now(), budget: admission.NewBudget(options.Self.CapacityBps),
-		addresses: admission.AddressTable{}, audiences: map[string]*audience{}, forwards: map[uint64]forward{},
+		addresses: admission.AddressTable{}, audiences: map[cluster.ReplicaKey]*audience{}, forwards: map[uint64]forward{},
 		releasedSlots: map[uint64]releasedSlot{},
 		absences:      map[uint64]absence{},
 	}
@@ -174,10 +174,10 @@ func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 	s.slots.mu.Lock()
 	defer s.slots.mu.Unlock()
 	loads := make(map[string]placement.StreamLoad, len(s.slots.audiences))
-	for stream, watching := range s.slots.audiences {
+	for key, watching := range s.slots.audiences {
 		viewerCount := len(watching.slots) - watching.arrivingCount
 		waitingCount := max(viewerCount-int(watching.watchingCount.Load()), 0)
-		loads[stream] = placement.StreamLoad{ViewerCount: viewerCount, WaitingCount: waitingCount, AdmittedCount: watching.admittedCount}
+		loads[string(key)] = placement.StreamLoad{ViewerCount: viewerCount, WaitingCount: waitingCount, AdmittedCount: watching.admittedCount}
 	}
 	return loads
 }

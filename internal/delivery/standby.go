@@ -22,7 +22,7 @@ type standbyPlan struct {
 func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
 	self, location := &s.options.Self, watching.replica.GetSnapshot().Location
 	current := standbyPlan{s.options.Roster.GetRoster(), placement.StandbyAudience{
-		Location:   cluster.StreamLocation{Stream: watching.key, Owner: location.Owner, Backup: location.Backup},
+		Location:   cluster.StreamLocation{Stream: string(watching.key), Owner: location.Owner, Backup: location.Backup},
 		GroupCount: placement.CountStandbyGroups(int(watching.sampledViewerCount.Load()), location.BitrateBps, self.CapacityBps),
 		Server:     self.ID, Shares: s.options.Router.GetStandbyShares(),
 	}}
@@ -35,12 +35,12 @@ func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
 }
 
 // DescribeAudience returns the viewers of the replica key stream on server, as far as this server knows them.
-func (s *Service) DescribeAudience(stream string, server cluster.NodeID) placement.StandbyAudience {
+func (s *Service) DescribeAudience(key cluster.ReplicaKey, server cluster.NodeID) placement.StandbyAudience {
 	s.slots.mu.Lock()
-	watching := s.slots.audiences[stream]
+	watching := s.slots.audiences[key]
 	s.slots.mu.Unlock()
 	if watching == nil || server != s.options.Self.ID {
-		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: stream}, Server: server}
+		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: string(key)}, Server: server}
 	}
 	return s.getStandbyPlan(watching).StandbyAudience
 }

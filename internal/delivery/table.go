@@ -22,7 +22,7 @@ type slotTable struct {
 	sampledAt     time.Time  // Of the last maintenance.
 	budget        *admission.Budget
 	addresses     admission.AddressTable
-	audiences     map[string]*audience    // By replica key.
+	audiences     map[cluster.ReplicaKey]*audience
 	forwards      map[uint64]forward      // By viewer ID.
 	releasedSlots map[uint64]releasedSlot // By viewer ID.
 	absences      map[uint64]absence      // By viewer ID.

@@ -116,7 +116,7 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 			return readClockOffset()
 		}),
 		IsSaturated:     func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
-		IsSegmentStored: func(string, uint64) bool { return !c.isRepairing.Load() },
+		IsSegmentStored: func(cluster.ReplicaKey, uint64) bool { return !c.isRepairing.Load() },
 		InspectFormat:   func(body []byte) segment.Rendition { return segment.Rendition{Codecs: string(body)} },
 		ChargeEgress:    func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
@@ -195,18 +195,18 @@ func (c *testCluster) listSaved() (saved []*segment.Segment) {
 	return saved
 }
 
-func (c *testCluster) LocateStream(_ context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (c *testCluster) LocateStream(_ context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
 	c.locateCount.Add(1)
 	time.Sleep(time.Millisecond)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if stream, _ = cluster.SplitReplicaKey(stream); stream != testStream {
+	if stream, _ := cluster.SplitReplicaKey(key); stream != testStream {
 		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 	}
 	return c.location, nil, c.locateErr
 }
 
-func (c *testCluster) ReadSegment(_ context.Context, _ string, number uint64) (*segment.Segment, error) {
+func (c *testCluster) ReadSegment(_ context.Context, _ cluster.ReplicaKey, number uint64) (*segment.Segment, error) {
 	c.windowReadCount.Add(1)
 	time.Sleep(time.Millisecond)
 	for _, saved := range c.listSaved() {

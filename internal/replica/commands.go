@@ -49,16 +49,16 @@ func (h *Hub) WithdrawOrigin(stream string) {
 // HoldReplica starts a replica if there is none, and keeps it for at least duration. A replica
 // that has a source keeps it.
 func (h *Hub) HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration) {
-	r, now := h.lockReplica(location.Stream), time.Now()
+	r, now := h.lockReplica(location.GetReplicaKey()), time.Now()
 	defer r.mu.Unlock()
 	r.heldUntil = timing.GetLater(r.heldUntil, now.Add(duration))
 	r.applyDirectoryAnswer(location, sources, now)
 }
 
-// SetSources replaces the sources of the replica of stream, in order of preference, and moves it
+// SetSources replaces the sources of the replica of key, in order of preference, and moves it
 // to the first one that has not failed recently. It moves to another region only after a probe.
-func (h *Hub) SetSources(stream string, sources []cluster.NodeID) {
-	h.updateReplica(stream, func(r *Replica) {
+func (h *Hub) SetSources(key cluster.ReplicaKey, sources []cluster.NodeID) {
+	h.updateReplica(key, func(r *Replica) {
 		r.upstream.listedSources, r.upstream.proposed = slices.Clone(sources), ""
 		switch {
 		case len(sources) == 0:
@@ -70,9 +70,9 @@ func (h *Hub) SetSources(stream string, sources []cluster.NodeID) {
 	})
 }
 
-// SetReason records why the replica of stream was started, unless that is known.
-func (h *Hub) SetReason(stream string, reason placement.ReplicaReason) {
-	h.updateReplica(stream, func(r *Replica) { r.reason = cmp.Or(r.reason, reason) })
+// SetReason records why the replica with key was started, unless that is known.
+func (h *Hub) SetReason(key cluster.ReplicaKey, reason placement.ReplicaReason) {
+	h.updateReplica(key, func(r *Replica) { r.reason = cmp.Or(r.reason, reason) })
 }
 
 func (r *Replica) getReason() placement.ReplicaReason {
@@ -85,10 +85,10 @@ func (r *Replica) getReason() placement.ReplicaReason {
 	return cmp.Or(r.reason, placement.ReasonArrival)
 }
 
-// SetDraining marks the replica of stream as draining, or removes the mark. Marking ends its
+// SetDraining marks the replica with key as draining, or removes the mark. Marking ends its
 // hold and, except on an origin, sends its subscribers to other sources.
-func (h *Hub) SetDraining(stream string, draining bool) {
-	h.updateReplica(stream, func(r *Replica) {
+func (h *Hub) SetDraining(key cluster.ReplicaKey, draining bool) {
+	h.updateReplica(key, func(r *Replica) {
 		r.draining.Store(draining)
 		if draining {
 			r.heldUntil, r.lingersUntil = time.Time{}, time.Time{}
@@ -111,7 +111,7 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 			depth = maxDepth
 		}
 		reports = append(reports, placement.ReplicaReport{
-			Stream:          r.key,
+			Stream:          string(r.key),
 			Source:          r.upstream.source,
 			Depth:           depth,
 			SubscriberCount: len(r.subscribers),

@@ -67,9 +67,9 @@ func encodeLocation(location cluster.StreamLocation) *replicapb.Route {
 	}
 }
 
-func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocation {
+func decodeLocation(key cluster.ReplicaKey, route *replicapb.Route) cluster.StreamLocation {
 	return cluster.StreamLocation{
-		Stream:     stream,
+		Stream:     string(key),
 		Epoch:      route.Epoch,
 		Owner:      cluster.NodeID(route.Owner),
 		Backup:     cluster.NodeID(route.Backup),
@@ -80,7 +80,7 @@ func decodeLocation(stream string, route *replicapb.Route) cluster.StreamLocatio
 }
 
 // decodeStatus omits a proof that was computed for an earlier process of this server.
-func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
+func (h *Hub) decodeStatus(from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
 	decoded := status{isSenderSaturated: batch.Saturated}
 	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
 		if decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now); decoded.isProofEarly {
@@ -96,7 +96,7 @@ func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicap
 	}
 	if route := encoded.GetRoute(); route != nil {
 		decoded.hasRoute = true
-		decoded.location, decoded.measured = decodeLocation(stream, route), decodeRenditions(route.MeasuredRenditions)
+		decoded.location, decoded.measured = decodeLocation(key, route), decodeRenditions(route.MeasuredRenditions)
 		for _, ancestor := range route.Ancestors {
 			decoded.ancestors = append(decoded.ancestors, cluster.NodeID(ancestor))
 		}
@@ -104,14 +104,14 @@ func (h *Hub) decodeStatus(from cluster.NodeID, stream string, encoded *replicap
 	return decoded
 }
 
-func encodeSegment(stream string, sent *segment.Segment, anchor clockAnchor) *replicapb.Segment {
+func encodeSegment(key cluster.ReplicaKey, sent *segment.Segment, anchor clockAnchor) *replicapb.Segment {
 	var parts []*replicapb.Part
 	for _, part := range sent.Parts {
 		parts = append(parts, encodePart(part))
 	}
 	return &replicapb.Segment{
 		Parts:               parts,
-		Stream:              stream,
+		Stream:              string(key),
 		Number:              sent.Number,
 		PreviousNumber:      sent.PreviousNumber,
 		Discontinuity:       sent.Discontinuity,

@@ -77,7 +77,7 @@ func (r *Replica) findOrFetchSegment(number uint64) (*segment.Segment, *fetch, e
 
 func (r *Replica) sendFetch(number uint64) {
 	r.hub.getLink(r.upstream.source).sendControl(&replicapb.Control{
-		Stream: r.key, Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
+		Stream: string(r.key), Kind: &replicapb.Control_FetchNumber{FetchNumber: number}}, true)
 }
 
 // repeatFetches asks a new source for the segments that the previous one has not sent.
@@ -144,13 +144,13 @@ func (r *Replica) handleFetch(from cluster.NodeID, number uint64) {
 }
 
 // answerFetch sends result, or a failure if it is nil.
-func (h *Hub) answerFetch(to cluster.NodeID, stream string, number uint64, result *segment.Segment) {
+func (h *Hub) answerFetch(to cluster.NodeID, key cluster.ReplicaKey, number uint64, result *segment.Segment) {
 	if result != nil {
-		h.getLink(to).sendSegment(stream, result)
+		h.getLink(to).sendSegment(key, result)
 		return
 	}
 	h.getLink(to).sendControl(&replicapb.Control{
-		Stream: stream, Kind: &replicapb.Control_FetchFailedNumber{FetchFailedNumber: number}}, true)
+		Stream: string(key), Kind: &replicapb.Control_FetchFailedNumber{FetchFailedNumber: number}}, true)
 }
 
 func (r *Replica) handleFetchFailure(from cluster.NodeID, number uint64) {

@@ -36,54 +36,54 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 }
 
 func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
-	stream := control.Stream
+	key := cluster.ReplicaKey(control.Stream)
 	encoded := cmp.Or(control.GetStatus(), control.GetProbeReply())
-	streamName, _ := cluster.SplitReplicaKey(stream)
+	stream, _ := cluster.SplitReplicaKey(key)
 	if takedown := encoded.GetTakedown(); takedown != nil {
-		h.ApplyTakedown(streamName, takedown.Epoch, takedown.LastNumber)
+		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
 	}
 	if lease := encoded.GetLease(); lease != nil && batch.ReceiverClockId == h.clock.id {
-		h.addLease(streamName, lease, now)
+		h.addLease(stream, lease, now)
 	}
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
-		r := h.lockReplica(stream)
+		r := h.lockReplica(key)
 		defer r.mu.Unlock()
 		if relay := control.Relay; relay.GetRoute() != nil {
-			r.startRelay(decodeLocation(stream, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
+			r.startRelay(decodeLocation(key, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
 		}
 		r.handleSubscribe(from, kind.SubscribeAfter, partPosition{control.OpenNumber, int(control.OpenPartCount)}, now)
 	case *replicapb.Control_Unsubscribe:
-		h.updateReplica(stream, func(r *Replica) { r.removeSubscriber(from) })
+		h.updateReplica(key, func(r *Replica) { r.removeSubscriber(from) })
 	case *replicapb.Control_Reject:
-		h.updateReplica(stream, func(r *Replica) { r.failSource(from, reasonRejected, now) })
+		h.updateReplica(key, func(r *Replica) { r.failSource(from, reasonRejected, now) })
 	case *replicapb.Control_Status:
 		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
-		r := h.lockReplica(stream)
+		r := h.lockReplica(key)
 		defer r.mu.Unlock()
-		r.handleStatus(from, h.decodeStatus(from, stream, kind.Status, batch, now), now)
+		r.handleStatus(from, h.decodeStatus(from, key, kind.Status, batch, now), now)
 	case *replicapb.Control_Probe:
-		h.handleProbe(from, stream, control.Relay != nil)
+		h.handleProbe(from, key, control.Relay != nil)
 	case *replicapb.Control_NewestQuery:
-		h.updateReplica(stream, func(r *Replica) { r.handleQuery(from, kind.NewestQuery, now) })
+		h.updateReplica(key, func(r *Replica) { r.handleQuery(from, kind.NewestQuery, now) })
 	case *replicapb.Control_NewestAnswer:
 		if answer := kind.NewestAnswer; batch.ReceiverClockId == h.clock.id {
-			h.updateReplica(stream, func(r *Replica) { r.handleAnswer(from, answer) })
+			h.updateReplica(key, func(r *Replica) { r.handleAnswer(from, answer) })
 		}
 	case *replicapb.Control_Prefetch:
-		h.updateReplica(stream, func(r *Replica) { r.handlePrefetch(from) })
+		h.updateReplica(key, func(r *Replica) { r.handlePrefetch(from) })
 	case *replicapb.Control_ProbeReply:
-		received := h.decodeStatus(from, stream, kind.ProbeReply, batch, now)
-		h.updateReplica(stream, func(r *Replica) { r.handleProbeReply(from, received, now) })
+		received := h.decodeStatus(from, key, kind.ProbeReply, batch, now)
+		h.updateReplica(key, func(r *Replica) { r.handleProbeReply(from, received, now) })
 	case *replicapb.Control_FetchNumber:
-		if !h.updateReplica(stream, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
-			h.answerFetch(from, stream, kind.FetchNumber, nil)
+		if !h.updateReplica(key, func(r *Replica) { r.handleFetch(from, kind.FetchNumber) }) {
+			h.answerFetch(from, key, kind.FetchNumber, nil)
 		}
 	case *replicapb.Control_FetchParts:
 		held := partPosition{control.OpenNumber, int(control.OpenPartCount)}
-		h.updateReplica(stream, func(r *Replica) { r.sendNewParts(&subscriber{link: h.getLink(from), parts: held}) })
+		h.updateReplica(key, func(r *Replica) { r.sendNewParts(&subscriber{link: h.getLink(from), parts: held}) })
 	case *replicapb.Control_FetchFailedNumber:
-		h.updateReplica(stream, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
+		h.updateReplica(key, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
 	}
 }
 
@@ -133,7 +133,7 @@ func (h *Hub) acceptPayload(from cluster.NodeID, header *replicapb.Segment, isIn
 	if !isIntact {
 		h.options.Logger.Warn("replica segment has a wrong digest", "stream", header.Stream, "number", header.Number, "peer", from)
 	}
-	h.updateReplica(header.Stream, func(r *Replica) {
+	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
 		if !isIntact {
 			r.open = nil // Its parts may be the cause.
 			r.publishSnapshot(false)

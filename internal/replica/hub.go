@@ -33,12 +33,12 @@ const (
 // Locator finds a stream and the servers to copy it from.
 type Locator interface {
 	// LocateStream returns the sources in order of preference, or cluster.ErrStreamUnknown.
-	LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error)
+	LocateStream(ctx context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error)
 }
 
-// Window reads saved segments from the owner or the backup, by replica key.
+// Window reads saved segments from the owner or the backup.
 type Window interface {
-	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
+	ReadSegment(ctx context.Context, key cluster.ReplicaKey, number uint64) (*segment.Segment, error)
 }
 
 // Options configures a Hub.
@@ -51,7 +51,7 @@ type Options struct {
 	// Leases, unless nil, are passed on with each status.
 	Leases *access.Leases
 	// IsSegmentStored reports whether the Window has a segment on this server. It is called without a lock. Nil means true.
-	IsSegmentStored func(stream string, number uint64) bool
+	IsSegmentStored func(key cluster.ReplicaKey, number uint64) bool
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
@@ -76,7 +76,7 @@ type Hub struct {
 	controlMessenger *peer.Messenger
 	segmentMessenger *peer.Messenger
 
-	replicas      sync.Map // Replica key to *Replica.
+	replicas      sync.Map // cluster.ReplicaKey to *Replica.
 	namedReplicas sync.Map // Those of replicas whose key names a rendition.
 	links         sync.Map // cluster.NodeID to *link.
 	takedowns     sync.Map // Stream name to *replicapb.Takedown.
@@ -175,12 +175,12 @@ func (h *Hub) startTask(timeout time.Duration, task func(ctx context.Context)) {
 	}
 }
 
-// lockReplica returns the replica of stream with its lock held, creating it if necessary.
-func (h *Hub) lockReplica(stream string) *Replica {
+// lockReplica returns the replica with key with its lock held, creating it if necessary.
+func (h *Hub) lockReplica(key cluster.ReplicaKey) *Replica {
 	for {
-		value, found := h.replicas.Load(stream)
+		value, found := h.replicas.Load(key)
 		if !found {
-			if value, found = h.replicas.LoadOrStore(stream, newReplica(h, stream)); !found {
+			if value, found = h.replicas.LoadOrStore(key, newReplica(h, key)); !found {
 				h.metrics.replicas.Inc()
 			}
 		}
@@ -188,7 +188,7 @@ func (h *Hub) lockReplica(stream string) *Replica {
 		r.mu.Lock()
 		if !r.removed {
 			if !found && r.selector != "" {
-				h.namedReplicas.Store(stream, r)
+				h.namedReplicas.Store(key, r)
 			}
 			return r
 		}
@@ -196,9 +196,9 @@ func (h *Hub) lockReplica(stream string) *Replica {
 	}
 }
 
-// updateReplica calls update with the lock held if stream has a replica, and reports whether it has.
-func (h *Hub) updateReplica(stream string, update func(r *Replica)) bool {
-	value, found := h.replicas.Load(stream)
+// updateReplica calls update with the lock held if key has a replica, and reports whether it has.
+func (h *Hub) updateReplica(key cluster.ReplicaKey, update func(r *Replica)) bool {
+	value, found := h.replicas.Load(key)
 	return found && value.(*Replica).applyUpdate(update)
 }
 

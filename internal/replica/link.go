@@ -49,8 +49,8 @@ func (h *Hub) getLink(peer cluster.NodeID) *link {
 	return value.(*link)
 }
 
-func (h *Hub) sendUnsubscribe(to cluster.NodeID, stream string) {
-	h.getLink(to).sendControl(&replicapb.Control{Stream: stream, Kind: &replicapb.Control_Unsubscribe{}}, false)
+func (h *Hub) sendUnsubscribe(to cluster.NodeID, key cluster.ReplicaKey) {
+	h.getLink(to).sendControl(&replicapb.Control{Stream: string(key), Kind: &replicapb.Control_Unsubscribe{}}, false)
 }
 
 func (l *link) getAnchor() clockAnchor {
@@ -147,8 +147,8 @@ func (l *link) openSegmentConnection() {
 	}
 }
 
-func (l *link) sendSegment(stream string, sent *segment.Segment) {
-	l.sendRemainder(stream, sent, 0)
+func (l *link) sendSegment(key cluster.ReplicaKey, sent *segment.Segment) {
+	l.sendRemainder(key, sent, 0)
 }
 
 // sendPayload sends one message on the segment connection. The peer discards one with an empty header.

@@ -149,7 +149,7 @@ func (r *Replica) fetchMissedParts() {
 	}
 	if partner != "" {
 		r.hub.getLink(partner).sendControl(&replicapb.Control{
-			Stream: r.key, Kind: &replicapb.Control_FetchParts{}, OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
+			Stream: string(r.key), Kind: &replicapb.Control_FetchParts{}, OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
 		}, true)
 	}
 }

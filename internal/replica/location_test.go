@@ -12,9 +12,9 @@ import (
 // slowLocator answers after the timeout of silent directory nodes.
 type slowLocator struct{ Locator }
 
-func (l slowLocator) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (l slowLocator) LocateStream(ctx context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
 	time.Sleep(time.Second)
-	return l.Locator.LocateStream(ctx, stream)
+	return l.Locator.LocateStream(ctx, key)
 }
 
 func TestLookupOutlastsTheViewerThatStartedIt(t *testing.T) {

@@ -93,7 +93,7 @@ func (r *Replica) sendQuery(now time.Time) {
 	sendTo := func(target cluster.NodeID, originEpoch uint64) {
 		if target != "" && target != r.hub.options.Self {
 			query := &replicapb.NewestQuery{Id: int64(now.Sub(r.hub.clock.startedAt)), OriginEpoch: originEpoch}
-			r.hub.getLink(target).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
+			r.hub.getLink(target).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
 			r.query.sentAt = now
 		}
 	}
@@ -151,7 +151,7 @@ func (r *Replica) getKnownNumber() uint64 {
 
 func (r *Replica) sendAnswer(query relayedQuery) {
 	answer := &replicapb.NewestAnswer{Id: query.id, Number: r.getKnownNumber(), OriginEpoch: query.epoch}
-	query.link.sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_NewestAnswer{NewestAnswer: answer}}, true)
+	query.link.sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_NewestAnswer{NewestAnswer: answer}}, true)
 }
 
 // recordAnswer notes that the sender of an answer or a proof knew no segment above number at validAt.

@@ -111,8 +111,8 @@ func (r *Replica) sendNewParts(target *subscriber) {
 }
 
 // sendRemainder sends the segment sent without its first omittedCount parts.
-func (l *link) sendRemainder(stream string, sent *segment.Segment, omittedCount int) {
-	header, body := encodeSegment(stream, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body
+func (l *link) sendRemainder(key cluster.ReplicaKey, sent *segment.Segment, omittedCount int) {
+	header, body := encodeSegment(key, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body
 	for _, part := range sent.Parts[:min(omittedCount, len(sent.Parts))] {
 		header.OmittedPartCount, body = header.OmittedPartCount+1, body[part.Size:]
 	}
@@ -145,7 +145,7 @@ func (h *Hub) handlePart(from cluster.NodeID, header *replicapb.Segment, body []
 // and returns false. It takes the lock itself.
 func (h *Hub) joinOmittedParts(header *replicapb.Segment, remainder []byte) (body []byte, isComplete bool) {
 	var held []*segment.Part
-	h.updateReplica(header.Stream, func(r *Replica) {
+	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
 		if held = r.open.getParts(header.Number); len(held) < int(header.OmittedPartCount) && r.isStarted() {
 			_, _, _ = r.findOrFetchSegment(header.Number) // After a failure, the segment's proof replaces the source.
 		}

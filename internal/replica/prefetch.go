@@ -18,9 +18,9 @@ func (r *Replica) PrefetchPredecessors() {
 	}
 }
 
-// PrefetchPredecessors is Replica.PrefetchPredecessors for the replica of stream, if there is one.
-func (h *Hub) PrefetchPredecessors(stream string) {
-	h.updateReplica(stream, (*Replica).requestPredecessors)
+// PrefetchPredecessors is Replica.PrefetchPredecessors for the replica with key, if there is one.
+func (h *Hub) PrefetchPredecessors(key cluster.ReplicaKey) {
+	h.updateReplica(key, (*Replica).requestPredecessors)
 }
 
 func (r *Replica) requestPredecessors() {
@@ -32,7 +32,7 @@ func (r *Replica) requestPredecessors() {
 
 func (r *Replica) sendPrefetch() {
 	if u := &r.upstream; u.needsPredecessors && u.source != "" && len(r.segments) == 0 {
-		r.hub.getLink(u.source).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Prefetch{}}, true)
+		r.hub.getLink(u.source).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Prefetch{}}, true)
 	}
 }
 

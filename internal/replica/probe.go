@@ -94,7 +94,7 @@ func (r *Replica) checkAlternatives(now time.Time) {
 // sendProbes does not count a probe that shares the message of another control.
 func (r *Replica) sendProbes() (messageCount int) {
 	for _, probed := range r.listCandidates() {
-		control := &replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}
+		control := &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Probe{}, Relay: r.encodeRelay(probed)}
 		if probed.server != r.upstream.source && r.hub.getLink(probed.server).sendControl(control, len(r.segments) == 0) {
 			messageCount++
 		}
@@ -103,13 +103,13 @@ func (r *Replica) sendProbes() (messageCount int) {
 }
 
 // handleProbe answers if this server could be a source of the server from. A gateway can without a replica.
-func (h *Hub) handleProbe(from cluster.NodeID, stream string, isGateway bool) {
+func (h *Hub) handleProbe(from cluster.NodeID, key cluster.ReplicaKey, isGateway bool) {
 	link := h.getLink(from)
 	var reply *replicapb.Status
 	if isGateway {
 		reply = &replicapb.Status{}
 	}
-	h.updateReplica(stream, func(r *Replica) {
+	h.updateReplica(key, func(r *Replica) {
 		if r.isStarted() && r.canServe(from) && r.hasCapacityFor(from) {
 			reply = r.encodeStatus(link, true)
 		} else if r.IsDraining() {
@@ -117,7 +117,7 @@ func (h *Hub) handleProbe(from cluster.NodeID, stream string, isGateway bool) {
 		}
 	})
 	if reply != nil {
-		link.sendControl(&replicapb.Control{Stream: stream, Kind: &replicapb.Control_ProbeReply{ProbeReply: reply}}, false)
+		link.sendControl(&replicapb.Control{Stream: string(key), Kind: &replicapb.Control_ProbeReply{ProbeReply: reply}}, false)
 	}
 }
 

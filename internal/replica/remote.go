@@ -17,7 +17,7 @@ func (r *Replica) proposeSource(id cluster.NodeID, now time.Time) {
 	u := &r.upstream
 	if failedAt, hasFailed := u.failedAt[id]; id != u.source && (!hasFailed || now.Sub(failedAt) > failureRetention) {
 		u.proposed = id
-		r.hub.getLink(id).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Probe{}}, false)
+		r.hub.getLink(id).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Probe{}}, false)
 	}
 }
 

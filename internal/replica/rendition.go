@@ -12,27 +12,27 @@ import (
 // A replica whose key names a rendition is superseded once a new broadcast lacks that rendition, or has it as its default.
 // It then has no source and is not reported, and its viewers continue on the replica of the default rendition.
 
-func (r *Replica) isSuperseded() bool { return r.selector != "" && r.location.Stream != r.key }
+func (r *Replica) isSuperseded() bool { return r.selector != "" && r.location.GetReplicaKey() != r.key }
 
 // GetKey returns the replica's key. It takes no lock.
-func (r *Replica) GetKey() string { return r.key }
+func (r *Replica) GetKey() cluster.ReplicaKey { return r.key }
 
 // ResolveKey returns the replica key for a reader of stream with selector, by the newest location that this server has.
 // Without any, the key has selector, and a directory node resolves it.
-func (h *Hub) ResolveKey(stream, selector string) string {
-	if selector == "" {
-		return stream
-	}
+func (h *Hub) ResolveKey(stream, selector string) cluster.ReplicaKey {
 	key := cluster.FormatReplicaKey(stream, selector)
+	if selector == "" {
+		return key
+	}
 	var newest cluster.StreamLocation
-	for _, candidate := range [...]string{key, stream} {
+	for _, candidate := range [...]cluster.ReplicaKey{key, cluster.FormatReplicaKey(stream, "")} {
 		if value, found := h.replicas.Load(candidate); found {
 			if location := value.(*Replica).GetSnapshot().Location; location.Stream != "" && location.Epoch >= newest.Epoch {
 				newest = location
 			}
 		}
 	}
-	return cmp.Or(newest.SelectRendition(selector).Stream, key)
+	return cmp.Or(newest.SelectRendition(selector).GetReplicaKey(), key)
 }
 
 // AcquireRendition is AcquireReplica for the rendition of stream that selector resolves to.
@@ -41,7 +41,7 @@ func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*R
 	if err != nil || selector == "" {
 		return guessed, err
 	}
-	key := guessed.GetSnapshot().Location.SelectRendition(selector).Stream
+	key := guessed.GetSnapshot().Location.SelectRendition(selector).GetReplicaKey()
 	if key == guessed.key {
 		return guessed, nil
 	}
@@ -51,7 +51,7 @@ func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*R
 
 // updateStreamReplicas calls update for the replica of each rendition of stream, with its lock held.
 func (h *Hub) updateStreamReplicas(stream string, update func(r *Replica)) {
-	h.updateReplica(stream, update)
+	h.updateReplica(cluster.FormatReplicaKey(stream, ""), update)
 	for _, value := range h.namedReplicas.Range {
 		if r := value.(*Replica); r.stream == stream {
 			r.applyUpdate(update)
@@ -61,14 +61,14 @@ func (h *Hub) updateStreamReplicas(stream string, update func(r *Replica)) {
 
 // lockOrigin returns the replica of rendition with its lock held. It makes this server an origin, unless a newer epoch is known.
 func (h *Hub) lockOrigin(location cluster.StreamLocation, rendition segment.RenditionRef) (*Replica, time.Time) {
-	key := location.Stream
+	key := location.GetReplicaKey()
 	if rendition.RenditionIndex > 0 {
-		key = cluster.FormatReplicaKey(key, rendition.GetRenditionName())
+		key = cluster.FormatReplicaKey(location.Stream, rendition.GetRenditionName())
 	}
 	r, now := h.lockReplica(key), time.Now()
 	if previous := r.location.Renditions; r.selector == "" && !previous.IsZero() && previous != location.Renditions {
 		r.mu.Unlock() // Nothing else tells the replica of a rendition that a new broadcast lacks.
-		h.updateStreamReplicas(key, func(r *Replica) { r.setLocation(location, now) })
+		h.updateStreamReplicas(location.Stream, func(r *Replica) { r.setLocation(location, now) })
 		r = h.lockReplica(key)
 	}
 	r.becomeOrigin(location, now)

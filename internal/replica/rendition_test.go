@@ -88,7 +88,7 @@ func TestNewBroadcastSupersedesTheReplicaOfARenditionThatItLacks(t *testing.T) {
 // expiredWindow is the Window of a rendition that has lost every number.
 type expiredWindow struct{}
 
-func (expiredWindow) ReadSegment(context.Context, string, uint64) (*segment.Segment, error) {
+func (expiredWindow) ReadSegment(context.Context, cluster.ReplicaKey, uint64) (*segment.Segment, error) {
 	return nil, segment.ErrExpired
 }
 

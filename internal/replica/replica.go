@@ -69,8 +69,9 @@ func (s *Snapshot) IsEndUnconfirmed(requestedAt time.Time) bool {
 type Replica struct {
 	hub *Hub
 	// key consists of stream and selector.
-	key, stream, selector string
-	started               chan struct{} // Closed when the location is first known.
+	key              cluster.ReplicaKey
+	stream, selector string
+	started          chan struct{} // Closed when the location is first known.
 
 	substituteReads singleflight.Group
 
@@ -112,7 +113,7 @@ type Replica struct {
 	substitutes  map[substituteKey]*segment.Segment
 }
 
-func newReplica(hub *Hub, key string) *Replica {
+func newReplica(hub *Hub, key cluster.ReplicaKey) *Replica {
 	r := &Replica{
 		hub:          hub,
 		key:          key,
@@ -129,10 +130,10 @@ func newReplica(hub *Hub, key string) *Replica {
 	return r
 }
 
-// AcquireReplica returns a reference to the replica of stream, starting it through the Locator if there
+// AcquireReplica returns a reference to the replica of key, starting it through the Locator if there
 // is none. It does not wait for a segment. The caller calls ReleaseReference once.
-func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, error) {
-	r := h.lockReplica(stream)
+func (h *Hub) AcquireReplica(ctx context.Context, key cluster.ReplicaKey) (*Replica, error) {
+	r := h.lockReplica(key)
 	r.referenceCount++
 	// A new broadcast may have begun since an end, possibly on other servers.
 	if r.isStarted() && !r.GetSnapshot().Ended && !r.isSuperseded() {
@@ -151,14 +152,14 @@ func (h *Hub) AcquireReplica(ctx context.Context, stream string) (*Replica, erro
 	}
 	if !r.isStarted() {
 		r.ReleaseReference()
-		return nil, fmt.Errorf("locate stream %q: %w", stream, err)
+		return nil, fmt.Errorf("locate stream %q: %w", key, err)
 	}
 	return r, nil
 }
 
-// HasReplica reports whether stream has a replica here that has started and is not draining.
-func (h *Hub) HasReplica(stream string) bool {
-	value, found := h.replicas.Load(stream)
+// HasReplica reports whether key has a replica here that has started and is not draining.
+func (h *Hub) HasReplica(key cluster.ReplicaKey) bool {
+	value, found := h.replicas.Load(key)
 	return found && value.(*Replica).isStarted() && !value.(*Replica).IsDraining()
 }
 

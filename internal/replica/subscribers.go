@@ -75,7 +75,7 @@ func (r *Replica) removeSubscriber(id cluster.NodeID) {
 
 func (r *Replica) rejectSubscriber(id cluster.NodeID) {
 	r.removeSubscriber(id)
-	r.hub.getLink(id).sendControl(&replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Reject{}}, true)
+	r.hub.getLink(id).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Reject{}}, true)
 }
 
 func (r *Replica) rejectWaitingSubscribers(now time.Time) {
@@ -129,7 +129,7 @@ func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
 }
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
-	control := &replicapb.Control{Stream: r.key, Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
+	control := &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
 	target.link.sendControl(control, urgent)
 }
 

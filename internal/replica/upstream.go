@@ -136,7 +136,7 @@ func (r *Replica) requestProof() {
 func (r *Replica) encodeSubscription(relay *replicapb.Relay) *replicapb.Control {
 	openNumber := r.open.GetNumber()
 	return &replicapb.Control{
-		Stream: r.key, Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
+		Stream: string(r.key), Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
 		OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
 	}
 }

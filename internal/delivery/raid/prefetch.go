@@ -40,20 +40,20 @@ func (s *Service) Run(ctx context.Context, listSelectors func(stream string) []s
 	defer goroutines.Wait()
 	for timing.WaitForChange(ctx, s.changed, timeouts.ProofInterval) == nil {
 		targets := listTargets(s.getRaids(), listSelectors, time.Now())
-		for stream, running := range s.prefetches.Range {
-			if !targets[stream.(string)] {
+		for key, running := range s.prefetches.Range {
+			if !targets[key.(cluster.ReplicaKey)] {
 				running.(*prefetch).cancel()
-				s.prefetches.Delete(stream)
+				s.prefetches.Delete(key)
 			}
-			delete(targets, stream.(string))
+			delete(targets, key.(cluster.ReplicaKey))
 		}
-		for stream := range targets {
+		for key := range targets {
 			prefetchContext, cancel := context.WithCancel(ctx)
 			started := &prefetch{cancel: cancel, startedAt: time.Now()}
-			s.prefetches.Store(stream, started)
+			s.prefetches.Store(key, started)
 			goroutines.Go(func() {
 				for isRunning := true; isRunning; isRunning = timing.SleepFor(prefetchContext, timeouts.RestartWait) {
-					started.holdReplica(prefetchContext, s.hub, stream, prepareJoin)
+					started.holdReplica(prefetchContext, s.hub, key, prepareJoin)
 				}
 			})
 		}
@@ -62,15 +62,16 @@ func (s *Service) Run(ctx context.Context, listSelectors func(stream string) []s
 }
 
 // listTargets returns the replica keys to which an audience will be sent, also by a chain of raids.
-func listTargets(raids map[string]api.Raid, listSelectors func(stream string) []string, now time.Time) map[string]bool {
-	targets := make(map[string]bool)
+func listTargets(raids map[string]api.Raid, listSelectors func(stream string) []string, now time.Time) map[cluster.ReplicaKey]bool {
+	targets := make(map[cluster.ReplicaKey]bool)
 	for source, raid := range raids {
 		if !isActive(raid, now) {
 			continue
 		}
 		selectors := listSelectors(source)
 		for enteredAt := (time.Time{}); len(selectors) > 0 && enteredAt.Before(raid.SwitchAt); raid = raids[raid.To] {
-			targets[raid.To], enteredAt = true, raid.SwitchAt
+			enteredAt = raid.SwitchAt
+			targets[cluster.FormatReplicaKey(raid.To, "")] = true
 			for _, selector := range selectors {
 				targets[cluster.FormatReplicaKey(raid.To, selector)] = true
 			}
@@ -80,7 +81,7 @@ func listTargets(raids map[string]api.Raid, listSelectors func(stream string) []
 }
 
 // holdReplica returns when ctx ends, or when the stream of key cannot be located or is offline.
-func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, key string, prepareJoin JoinPreparer) {
+func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, key cluster.ReplicaKey, prepareJoin JoinPreparer) {
 	stream, selector := cluster.SplitReplicaKey(key)
 	source, err := hub.AcquireRendition(ctx, stream, selector)
 	if err != nil {
@@ -112,7 +113,7 @@ type PlannedHub struct {
 
 // SetDraining ignores the drain of a prefetched stream. The planner takes replicas that wait for their
 // audience for a surplus, and would move the target's own viewers from one to the next.
-func (h PlannedHub) SetDraining(stream string, draining bool) {
-	_, isPrefetched := h.Raids.prefetches.Load(stream)
-	h.Hub.SetDraining(stream, draining && !isPrefetched)
+func (h PlannedHub) SetDraining(key cluster.ReplicaKey, draining bool) {
+	_, isPrefetched := h.Raids.prefetches.Load(key)
+	h.Hub.SetDraining(key, draining && !isPrefetched)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -18,7 +19,7 @@ type Service struct {
 	hub     *replica.Hub
 	raids   atomic.Pointer[map[string]api.Raid] // By source stream.
 	changed chan struct{}
-	// prefetches maps a target stream to its *prefetch. Only Run modifies it.
+	// prefetches maps the cluster.ReplicaKey of a target to its *prefetch. Only Run modifies it.
 	prefetches sync.Map
 }
 
@@ -53,7 +54,7 @@ func (s *Service) GetNotice(stream string, viewerID uint64, enteredAt time.Time)
 	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) {
 		return Notice{}
 	}
-	if target, found := s.prefetches.Load(raid.To); found && target.(*prefetch).isUnavailable(time.Now()) {
+	if target, found := s.prefetches.Load(cluster.FormatReplicaKey(raid.To, "")); found && target.(*prefetch).isUnavailable(time.Now()) {
 		return Notice{}
 	}
 	return Notice(raid)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -19,7 +20,7 @@ func TestTargetsFollowOnlyLaterRaids(t *testing.T) {
 		"c":       {To: "a", SwitchAt: now.Add(2 * time.Second)},
 		"expired": {To: "a", SwitchAt: now.Add(-timeouts.RaidLinger)},
 	}
-	for source, expected := range map[string][]string{"a": {"b", "b/low", "c", "c/low"}, "c": {"a"}, "expired": nil, "other": nil} {
+	for source, expected := range map[string][]cluster.ReplicaKey{"a": {"b", "b/low", "c", "c/low"}, "c": {"a"}, "expired": nil, "other": nil} {
 		targets := listTargets(raids, func(stream string) []string {
 			if stream != source {
 				return nil

@@ -77,7 +77,8 @@ func startHubs(b *testing.B, congestionControl string, isGateway bool) (origin, 
 
 type fixedLocator struct{}
 
-func (fixedLocator) LocateStream(_ context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (fixedLocator) LocateStream(_ context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
+	stream := string(key)
 	return cluster.StreamLocation{Stream: stream, Epoch: 1, Owner: "origin", BitrateBps: 6e6, Live: true}, nil, nil
 }
 
@@ -91,7 +92,7 @@ func measureFirstCopy(b *testing.B, origin, subscriber *replica.Hub, segmentCoun
 		origin.PublishProof(location, segment.Proof{NewestNumber: number, ValidAt: time.Now()})
 	}
 	startedAt := time.Now()
-	copied, err := subscriber.AcquireReplica(b.Context(), location.Stream)
+	copied, err := subscriber.AcquireReplica(b.Context(), location.GetReplicaKey())
 	requireSuccess(b, err)
 	if segmentCount > 1 {
 		copied.PrefetchPredecessors()

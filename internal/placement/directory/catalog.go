@@ -50,7 +50,7 @@ func (s *Service) visitReplicas(visit func(placement.ReplicaReport)) {
 		s.mutex.Lock()
 		if current := s.sessions[member.ID]; current != nil {
 			for _, replica := range current.replicas {
-				replica.Stream, _ = cluster.SplitReplicaKey(replica.Stream)
+				replica.Stream, _ = cluster.SplitReplicaKey(cluster.ReplicaKey(replica.Stream))
 				replica.ViewerCount -= replica.WaitingCount
 				visit(replica)
 			}

@@ -17,7 +17,7 @@ func TestAgentWithoutDirectoriesCallsNoStreamOfflineInAFence(t *testing.T) {
 			f.metadata.mutex.Lock()
 			f.metadata.records[stream], f.metadata.err = record, metadata.ErrHistoryLost
 			f.metadata.mutex.Unlock()
-			if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), stream); err == nil || errors.Is(err, cluster.ErrStreamUnknown) {
+			if _, _, err := f.servers["east-server-0"].LocateStream(t.Context(), cluster.ReplicaKey(stream)); err == nil || errors.Is(err, cluster.ErrStreamUnknown) {
 				t.Errorf("error for the %s stream = %v, expected an unknown outcome", stream, err)
 			}
 		}

@@ -193,12 +193,12 @@ func (s *fakeServer) HoldReplica(location cluster.StreamLocation, sources []clus
 	s.updateState(func() { s.replicas[location.Stream] = replica })
 }
 
-func (s *fakeServer) PrefetchPredecessors(string) { s.prefetchCount.Add(1) }
+func (s *fakeServer) PrefetchPredecessors(cluster.ReplicaKey) { s.prefetchCount.Add(1) }
 
-func (s *fakeServer) SetSources(string, []cluster.NodeID) {}
+func (s *fakeServer) SetSources(cluster.ReplicaKey, []cluster.NodeID) {}
 
-func (s *fakeServer) SetReason(string, placement.ReplicaReason) {}
-func (s *fakeServer) SetDraining(string, bool)                  {}
+func (s *fakeServer) SetReason(cluster.ReplicaKey, placement.ReplicaReason) {}
+func (s *fakeServer) SetDraining(cluster.ReplicaKey, bool)                  {}
 
 func (s *fakeServer) ListReplicas() (replicas []placement.ReplicaReport) {
 	s.updateState(func() { replicas = slices.Collect(maps.Values(s.replicas)) })

@@ -162,7 +162,8 @@ func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
 }
 
 // DescribeAudience returns the viewers of stream on server, as far as this node knows them.
-func (s *Service) DescribeAudience(stream string, server cluster.NodeID) placement.StandbyAudience {
+func (s *Service) DescribeAudience(key cluster.ReplicaKey, server cluster.NodeID) placement.StandbyAudience {
+	stream := string(key)
 	audience := placement.StandbyAudience{Location: s.GetLocation(stream), Server: server, Shares: s.options.Policy.GetStandbyShares()}
 	audience.Location.Stream = stream
 	member, _ := s.options.Metadata.GetRoster().GetMember(server)

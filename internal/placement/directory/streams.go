@@ -32,7 +32,7 @@ func (o streamObserver) SetStream(location cluster.StreamLocation) {
 	}
 	keys := listReplicaKeys(location)
 	for _, key := range keys {
-		_, selector := cluster.SplitReplicaKey(key)
+		_, selector := cluster.SplitReplicaKey(cluster.ReplicaKey(key))
 		o.options.Policy.SetStream(time.Now(), location.SelectRendition(selector))
 	}
 	previous := o.GetLocation(location.Stream)
@@ -60,11 +60,11 @@ func (s *Service) deleteLocation(stream string) {
 	}
 }
 
-// listReplicaKeys returns the key of each rendition of a stream. The first is that of the default one.
+// listReplicaKeys returns the key of each rendition of a stream, as the policy takes it. The first is that of the default one.
 func listReplicaKeys(location cluster.StreamLocation) []string {
 	keys := []string{location.Stream}
 	for index := 1; index < location.Renditions.GetCount(); index++ {
-		keys = append(keys, cluster.FormatReplicaKey(location.Stream, location.Renditions.GetRendition(index).Name))
+		keys = append(keys, string(cluster.FormatReplicaKey(location.Stream, location.Renditions.GetRendition(index).Name)))
 	}
 	return keys
 }
@@ -84,7 +84,7 @@ func (s *Service) waitForStreams(ctx context.Context) {
 // findLocation returns nil if the watch has not shown stream as live or in the window since its last takedown.
 // It also takes a replica key, which it resolves.
 func (s *Service) findLocation(key string) *cluster.StreamLocation {
-	stream, selector := cluster.SplitReplicaKey(key)
+	stream, selector := cluster.SplitReplicaKey(cluster.ReplicaKey(key))
 	value, _ := s.locations.Load(stream)
 	location, _ := value.(*cluster.StreamLocation)
 	if location != nil && selector != "" {

@@ -78,7 +78,7 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 		return segment.Listing{}, err
 	}
 	for key, calledAt := cluster.FormatReplicaKey(stream, selector), time.Now(); ; {
-		shared, err, _ := s.listings.Do(key, func() (any, error) {
+		shared, err, _ := s.listings.Do(string(key), func() (any, error) {
 			startedAt := s.waitForListInterval(key)
 			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(request.Context()), stream, selector)
 			return datedListing{listing, startedAt}, err
@@ -96,7 +96,7 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 }
 
 // waitForListInterval returns the start time of the next listing of key. Calls for one key must not overlap.
-func (s *service) waitForListInterval(key string) time.Time {
+func (s *service) waitForListInterval(key cluster.ReplicaKey) time.Time {
 	if previous, found := s.listedAt.Load(key); found {
 		time.Sleep(time.Until(previous.(time.Time).Add(minListInterval)))
 	}

@@ -50,8 +50,8 @@ type catalog struct {
 	logger   *slog.Logger
 	listings singleflight.Group
 
-	mu      sync.Mutex              // Guards the maps below, and the fields of their values.
-	indexes map[string]*streamIndex // By replica key.
+	mu      sync.Mutex // Guards the maps below, and the fields of their values.
+	indexes map[cluster.ReplicaKey]*streamIndex
 }
 
 // streamIndex is what this server knows of the window of one rendition of a stream.
@@ -81,15 +81,15 @@ type streamIndex struct {
 }
 
 func newCatalog(window Window, logger *slog.Logger) *catalog {
-	return &catalog{window: window, logger: logger, indexes: make(map[string]*streamIndex)}
+	return &catalog{window: window, logger: logger, indexes: make(map[cluster.ReplicaKey]*streamIndex)}
 }
 
 // useIndex requires c.mu.
-func (c *catalog) useIndex(stream string) *streamIndex {
-	index := c.indexes[stream]
+func (c *catalog) useIndex(key cluster.ReplicaKey) *streamIndex {
+	index := c.indexes[key]
 	if index == nil {
 		index = &streamIndex{segments: make(map[uint64]segment.Info), sessions: make(map[uint64]progress), playlists: make(map[playlistKey][]byte)}
-		c.indexes[stream] = index
+		c.indexes[key] = index
 	}
 	index.usedAt = time.Now()
 	return index
@@ -97,7 +97,7 @@ func (c *catalog) useIndex(stream string) *streamIndex {
 
 // findIndex returns nil or the index of path, whose key may be unresolved. It requires c.mu.
 func (c *catalog) findIndex(path sessionPath) *streamIndex {
-	return cmp.Or(c.indexes[path.key], c.indexes[path.stream])
+	return cmp.Or(c.indexes[path.key], c.indexes[path.getDefaultKey()])
 }
 
 // addSnapshot returns the newest segment of snapshot, which must have one.
@@ -155,22 +155,22 @@ func (i *streamIndex) shareSegments(newest *segment.Segment, firstNumber uint64)
 
 // listInitialSegments returns the segments with which a new session starts. They end with the newest of
 // snapshot, which must have one. They are fewer than initialSegmentCount if the window cannot be read.
-func (c *catalog) listInitialSegments(ctx context.Context, stream string, snapshot *replica.Snapshot) []segment.Info {
-	infos, _ := c.listNewestSegments(ctx, stream, snapshot, initialSegmentCount)
+func (c *catalog) listInitialSegments(ctx context.Context, key cluster.ReplicaKey, snapshot *replica.Snapshot) []segment.Info {
+	infos, _ := c.listNewestSegments(ctx, key, snapshot, initialSegmentCount)
 	return infos
 }
 
 // listNewestSegments is collectSegments up to the newest of snapshot, with one listing if the index has a hole.
-func (c *catalog) listNewestSegments(ctx context.Context, stream string, snapshot *replica.Snapshot, maxCount int) ([]segment.Info, bool) {
+func (c *catalog) listNewestSegments(ctx context.Context, key cluster.ReplicaKey, snapshot *replica.Snapshot, maxCount int) ([]segment.Info, bool) {
 	readIndex := func() ([]segment.Info, bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		index := c.useIndex(stream)
+		index := c.useIndex(key)
 		return index.collectSegments(index.addSnapshot(snapshot), 0, maxCount)
 	}
 	infos, hasHole := readIndex()
 	if hasHole {
-		c.refreshIndex(ctx, stream)
+		c.refreshIndex(ctx, key)
 		return readIndex()
 	}
 	return infos, false
@@ -178,10 +178,10 @@ func (c *catalog) listNewestSegments(ctx context.Context, stream string, snapsho
 
 // findDiscontinuitySequence returns the newest segment with discontinuityCount, 0 if the window has
 // none, or errListingNeeded.
-func (c *catalog) findDiscontinuitySequence(stream string, snapshot *replica.Snapshot, discontinuityCount uint64) (number uint64, err error) {
+func (c *catalog) findDiscontinuitySequence(key cluster.ReplicaKey, snapshot *replica.Snapshot, discontinuityCount uint64) (number uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	index := c.useIndex(stream)
+	index := c.useIndex(key)
 	newest := index.addSnapshot(snapshot)
 	if newest.DiscontinuityCount == discontinuityCount && !newest.IsGap {
 		return newest.Number, nil
@@ -198,24 +198,24 @@ func (c *catalog) findDiscontinuitySequence(stream string, snapshot *replica.Sna
 }
 
 // refreshIndex makes one attempt to list the window, which concurrent calls share.
-func (c *catalog) refreshIndex(ctx context.Context, stream string) {
-	_, _, _ = c.listings.Do(stream, func() (any, error) {
+func (c *catalog) refreshIndex(ctx context.Context, key cluster.ReplicaKey) {
+	_, _, _ = c.listings.Do(string(key), func() (any, error) {
 		c.mu.Lock()
-		index := c.useIndex(stream)
+		index := c.useIndex(key)
 		delay, newest := minListInterval-time.Since(index.listedAt), index.newest
 		c.mu.Unlock()
 		time.Sleep(delay)
 		startedAt := time.Now()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
 		defer cancel()
-		listing, err := c.window.ListWindow(ctx, stream)
+		listing, err := c.window.ListWindow(ctx, key)
 		if errors.Is(err, cluster.ErrStreamUnknown) {
 			listing, err = segment.Listing{IsComplete: true}, nil
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if index.listedAt = startedAt; err != nil {
-			c.logger.Debug("list window for HLS failed", "stream", stream, "error", err)
+			c.logger.Debug("list window for HLS failed", "stream", key, "error", err)
 		} else if newest != nil {
 			index.addListing(listing, newest.Number)
 		}
@@ -269,7 +269,7 @@ func computeOverdueTime(newest *segment.Segment) time.Time {
 func (c *catalog) removeIdleState(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.indexes, func(_ string, index *streamIndex) bool {
+	maps.DeleteFunc(c.indexes, func(_ cluster.ReplicaKey, index *streamIndex) bool {
 		maps.DeleteFunc(index.sessions, func(_ uint64, latest progress) bool {
 			return now.Sub(latest.listedAt) > max(indexIdleTimeout, minTargetDurationCount*latest.targetDuration)
 		})

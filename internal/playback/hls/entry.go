@@ -118,7 +118,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, viewer deli
 func (s *Service) PrepareJoin(ctx context.Context, source *replica.Replica) {
 	source.PrefetchPredecessors()
 	if snapshot := source.GetSnapshot(); len(snapshot.Segments) > 0 {
-		s.catalog.listInitialSegments(ctx, snapshot.Location.Stream, fetchInitialSegments(ctx, source.FetchSegment, snapshot))
+		s.catalog.listInitialSegments(ctx, snapshot.Location.GetReplicaKey(), fetchInitialSegments(ctx, source.FetchSegment, snapshot))
 	}
 }
 

@@ -72,8 +72,8 @@ func newFixture(t testing.TB) *fixture {
 	})
 	f.service.openSession = f.openSession
 	f.service.blockReload = f.blockReload
-	f.service.describeAudience = func(stream string, server cluster.NodeID) placement.StandbyAudience {
-		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: stream}, Server: server}
+	f.service.describeAudience = func(key cluster.ReplicaKey, server cluster.NodeID) placement.StandbyAudience {
+		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: string(key)}, Server: server}
 	}
 	f.service.extendSlot = func(_ token.Claims, duration time.Duration) {
 		f.changeState(func() { f.slotExpiresAt = timing.GetLater(f.slotExpiresAt, time.Now().Add(duration)) })
@@ -137,7 +137,7 @@ func (f *fixture) GetRaidNotice() raid.Notice { return f.notice }
 
 func (f *fixture) CommitSlot() {}
 
-func (f *fixture) GetReplicaKey() string { return "show" }
+func (f *fixture) GetReplicaKey() cluster.ReplicaKey { return "show" }
 
 func (f *fixture) SignToken() string {
 	return f.signer.SignToken(token.Claims{ViewerID: 1, Stream: "show", Server: "east-0", ExpiresAt: time.Now().Add(token.Lifetime)})
@@ -183,7 +183,7 @@ func (f *fixture) WriteSegment(_ context.Context, writer http.ResponseWriter, re
 
 func (f *fixture) Close() {}
 
-func (f *fixture) ListWindow(context.Context, string) (segment.Listing, error) {
+func (f *fixture) ListWindow(context.Context, cluster.ReplicaKey) (segment.Listing, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listCount++

@@ -15,7 +15,7 @@ func (i *streamIndex) addRenditions(list segment.Renditions) {
 }
 
 // selectIndexKey is findIndexKey, and takes c.mu.
-func (c *catalog) selectIndexKey(key, selector string, snapshot *replica.Snapshot) string {
+func (c *catalog) selectIndexKey(key cluster.ReplicaKey, selector string, snapshot *replica.Snapshot) cluster.ReplicaKey {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.findIndexKey(key, selector, snapshot)
@@ -24,8 +24,9 @@ func (c *catalog) selectIndexKey(key, selector string, snapshot *replica.Snapsho
 // findIndexKey returns the key of the index for a session with selector on the replica key. snapshot is the session's, or nil.
 // On the replica of the default rendition, a selector that was another rendition in an earlier broadcast has an index of its own.
 // It requires c.mu.
-func (c *catalog) findIndexKey(key, selector string, snapshot *replica.Snapshot) string {
-	if _, held := cluster.SplitReplicaKey(key); held != "" || selector == "" {
+func (c *catalog) findIndexKey(key cluster.ReplicaKey, selector string, snapshot *replica.Snapshot) cluster.ReplicaKey {
+	stream, held := cluster.SplitReplicaKey(key)
+	if held != "" || selector == "" {
 		return key
 	}
 	index := c.useIndex(key)
@@ -35,7 +36,7 @@ func (c *catalog) findIndexKey(key, selector string, snapshot *replica.Snapshot)
 		}
 	}
 	if slices.ContainsFunc(index.renditionLists, func(list segment.Renditions) bool { return !list.IsSelected(selector, 0) }) {
-		return cluster.FormatReplicaKey(key, selector)
+		return cluster.FormatReplicaKey(stream, selector)
 	}
 	return key
 }

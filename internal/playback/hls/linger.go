@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -107,7 +108,7 @@ func (s *Service) HasReturningPlayers() bool {
 	var listings sync.WaitGroup
 	for _, stream := range unlistedStreams {
 		listings.Go(func() {
-			listing, _ := s.options.Window.ListWindow(ctx, stream) // After an error, the sessions' own target durations apply.
+			listing, _ := s.options.Window.ListWindow(ctx, cluster.FormatReplicaKey(stream, "")) // After an error, the sessions' own target durations apply.
 			var longestDuration time.Duration
 			for _, listed := range listing.Segments {
 				longestDuration = max(longestDuration, listed.Duration)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -149,7 +150,7 @@ func isAbsence(err error) bool {
 }
 
 // fetchPart asks the holders before it reports an absence, because a replica cannot fetch the parts of an abandoned segment.
-func (s *Service) fetchPart(ctx context.Context, session Session, key string, number uint64, index int) (*segment.Part, error) {
+func (s *Service) fetchPart(ctx context.Context, session Session, key cluster.ReplicaKey, number uint64, index int) (*segment.Part, error) {
 	requested, err := session.FetchPart(ctx, number, index)
 	if !isAbsence(err) {
 		return requested, err
@@ -166,7 +167,7 @@ func (s *Service) fetchPart(ctx context.Context, session Session, key string, nu
 }
 
 // servePart also answers a preload hint, once its part is saved.
-func (s *Service) servePart(ctx context.Context, writer http.ResponseWriter, session Session, key string, number uint64, index int) error {
+func (s *Service) servePart(ctx context.Context, writer http.ResponseWriter, session Session, key cluster.ReplicaKey, number uint64, index int) error {
 	requested, err := s.fetchPart(ctx, session, key, number, index)
 	if err != nil {
 		return api.ConvertReadError(err, number)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
@@ -28,7 +29,7 @@ func (f *fixture) FetchPart(_ context.Context, number uint64, index int) (*segme
 // abandonedNumber is a segment of which only the holders have part 0.
 const abandonedNumber = 50
 
-func (f *fixture) ReadPart(_ context.Context, _ string, number uint64, index int) (*segment.Part, error) {
+func (f *fixture) ReadPart(_ context.Context, _ cluster.ReplicaKey, number uint64, index int) (*segment.Part, error) {
 	if number != abandonedNumber || index > 0 {
 		return nil, segment.ErrExpired
 	}

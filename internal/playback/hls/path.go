@@ -29,7 +29,7 @@ type sessionPath struct {
 	// rendition is the prefix of the requested file, or "" for the default rendition.
 	rendition string
 	// key is the replica key of rendition. It is resolved once the request has a Session.
-	key   string
+	key   cluster.ReplicaKey
 	token string
 	// signature authorizes a private stream. It is verified before the request gets here.
 	signature string
@@ -141,4 +141,9 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 		return redirect.Target.PublicURL + path
 	}
 	return redirect.Target.PublicURL + path + "?" + query.Encode()
+}
+
+// getDefaultKey returns the replica key of the stream's default rendition.
+func (p sessionPath) getDefaultKey() cluster.ReplicaKey {
+	return cluster.FormatReplicaKey(p.stream, "")
 }

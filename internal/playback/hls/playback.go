@@ -40,7 +40,7 @@ const (
 // Session is the part of *delivery.Session that playback uses.
 type Session interface {
 	CommitSlot()
-	GetReplicaKey() string
+	GetReplicaKey() cluster.ReplicaKey
 	SignToken() string
 	GetRaidNotice() raid.Notice
 	WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error)
@@ -57,9 +57,9 @@ type Session interface {
 // Window reads what the holders of a stream have saved, by replica key.
 type Window interface {
 	// ListWindow returns cluster.ErrStreamUnknown if there is no segment.
-	ListWindow(ctx context.Context, stream string) (segment.Listing, error)
+	ListWindow(ctx context.Context, key cluster.ReplicaKey) (segment.Listing, error)
 	// ReadPart has its own timeout. It returns segment.ErrNotSaved or segment.ErrExpired only if that is certain.
-	ReadPart(ctx context.Context, stream string, number uint64, index int) (*segment.Part, error)
+	ReadPart(ctx context.Context, key cluster.ReplicaKey, number uint64, index int) (*segment.Part, error)
 }
 
 // Options configures a Service.

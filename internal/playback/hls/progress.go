@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -48,8 +49,8 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 	path.key = c.findIndexKey(path.key, path.rendition, snapshot)
 	index, isLive := c.useIndex(path.key), path.firstNumber != 0
 	newest, sessions := index.addSnapshot(snapshot), index.sessions
-	if path.key != path.stream {
-		sessions = c.useIndex(path.stream).sessions
+	if path.key != path.getDefaultKey() {
+		sessions = c.useIndex(path.getDefaultKey()).sessions
 	}
 	previous, hasPrevious := sessions[path.viewerID]
 	if previous.isLive != isLive {
@@ -100,7 +101,7 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 func (c *catalog) beginSession(path sessionPath) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	index, isLive := c.useIndex(path.stream), path.firstNumber != 0
+	index, isLive := c.useIndex(path.getDefaultKey()), path.firstNumber != 0
 	if previous, isKnown := index.sessions[path.viewerID]; !isKnown || previous.isLive != isLive {
 		index.sessions[path.viewerID] = progress{isLive: isLive, listedAt: index.usedAt}
 	}
@@ -124,10 +125,10 @@ func (p *mediaPlaylist) slideStart(path sessionPath) (start int, isLongEnough bo
 }
 
 // getProgress returns the lower bounds of the viewer's next playlist, or the zero value.
-func (c *catalog) getProgress(stream string, viewerID uint64) progress {
+func (c *catalog) getProgress(key cluster.ReplicaKey, viewerID uint64) progress {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if index := c.indexes[stream]; index != nil {
+	if index := c.indexes[key]; index != nil {
 		return index.sessions[viewerID]
 	}
 	return progress{}

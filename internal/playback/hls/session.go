@@ -110,7 +110,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 			setTargetDuration(request.URL, targetDuration)
 		}
 		if path.firstNumber != 0 { // The next server may lag.
-			path.firstNumber = max(path.firstNumber, s.catalog.getProgress(path.stream, path.viewerID).firstNumber)
+			path.firstNumber = max(path.firstNumber, s.catalog.getProgress(path.getDefaultKey(), path.viewerID).firstNumber)
 		}
 		return path.buildPath(file)
 	})

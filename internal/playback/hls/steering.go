@@ -56,7 +56,7 @@ type pathwayClone struct {
 }
 
 // AudienceFunc describes the viewers of stream on server, which share their backup servers.
-type AudienceFunc func(stream string, server cluster.NodeID) placement.StandbyAudience
+type AudienceFunc func(key cluster.ReplicaKey, server cluster.NodeID) placement.StandbyAudience
 
 // RegisterSteering adds the steering manifest to mux. Directory nodes serve it too: a player
 // reloads it there, so that it keeps learning of backup servers after its own server is gone.
@@ -77,7 +77,7 @@ func RegisterSteering(mux *access.Mux, roster cluster.RosterSource, signer *toke
 			api.WriteError(writer, err)
 			return
 		}
-		audience := describeAudience(path.stream, claims.Server)
+		audience := describeAudience(path.getDefaultKey(), claims.Server)
 		for _, rendition := range renditions {
 			if audience.GroupCount == 0 && rendition != "" { // The highest rendition with viewers decides.
 				audience = describeAudience(cluster.FormatReplicaKey(path.stream, rendition), claims.Server)

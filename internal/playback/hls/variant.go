@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 )
@@ -22,7 +23,7 @@ func formatVariantID(rendition string) string { return cmp.Or(rendition, "source
 
 // listVariants returns the variants of a session that starts with infos of the replica key, which selector has chosen.
 // That is all renditions, the default first, unless selector names one.
-func (c *catalog) listVariants(key, selector string, snapshot *replica.Snapshot, infos []segment.Info) (variants []variant) {
+func (c *catalog) listVariants(key cluster.ReplicaKey, selector string, snapshot *replica.Snapshot, infos []segment.Info) (variants []variant) {
 	declared, measured := snapshot.Location.Renditions, snapshot.MeasuredRenditions
 	ownIndex, isOnly := declared.FindIndex(selector)
 	own := c.measureRendition(key, declared.GetRendition(ownIndex), snapshot, infos)
@@ -38,7 +39,7 @@ func (c *catalog) listVariants(key, selector string, snapshot *replica.Snapshot,
 }
 
 // measureRendition returns declared with the peak bitrate of infos, and with as much of the format as the newest segment of snapshot determines.
-func (c *catalog) measureRendition(key string, declared segment.Rendition, snapshot *replica.Snapshot, infos []segment.Info) segment.Rendition {
+func (c *catalog) measureRendition(key cluster.ReplicaKey, declared segment.Rendition, snapshot *replica.Snapshot, infos []segment.Info) segment.Rendition {
 	c.mu.Lock()
 	index := c.useIndex(key)
 	index.addSnapshot(snapshot)

@@ -94,21 +94,21 @@ func New(options Options) *Agent {
 	}
 }
 
-// LocateStream returns the location of stream and the servers to pull it from, best first. Its
+// LocateStream returns the location of key and the servers to pull it from, best first. Its
 // error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
-func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
 	askContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(timeouts.PathAllowance, func() { // A join must have time left for etcd.
 		a.waitForSilence(askContext)
 		cancel()
 	}).Stop()
-	response, err := a.askForLocation(askContext, stream, true)
+	response, err := a.askForLocation(askContext, string(key), true)
 	if err == nil {
 		// Only this question waits for etcd. If it fails, a read by this server would add to etcd's load.
 		if !response.Location.GetLive() {
-			if response, err = a.askForLocation(ctx, stream, false); err != nil {
-				return cluster.StreamLocation{}, nil, fmt.Errorf("confirm that stream %q is not live: %w", stream, err)
+			if response, err = a.askForLocation(ctx, string(key), false); err != nil {
+				return cluster.StreamLocation{}, nil, fmt.Errorf("confirm that stream %q is not live: %w", key, err)
 			}
 		}
 		if response.Location == nil {
@@ -117,10 +117,10 @@ func (a *Agent) LocateStream(ctx context.Context, stream string) (cluster.Stream
 		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
 	}
 	a.fallbackCount.Inc()
-	streamName, _ := cluster.SplitReplicaKey(stream)
-	record, readError := a.options.Metadata.GetStream(ctx, streamName)
+	stream, _ := cluster.SplitReplicaKey(key)
+	record, readError := a.options.Metadata.GetStream(ctx, stream)
 	if readError != nil {
-		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", stream, errors.Join(err, readError))
+		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", key, errors.Join(err, readError))
 	}
 	if record.Revision == 0 || record.Retired {
 		return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown

@@ -27,10 +27,10 @@ const (
 // Hub is the part of replica.Hub that an Agent uses.
 type Hub interface {
 	HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration)
-	PrefetchPredecessors(stream string)
-	SetSources(stream string, sources []cluster.NodeID)
-	SetDraining(stream string, draining bool)
-	SetReason(stream string, reason placement.ReplicaReason)
+	PrefetchPredecessors(key cluster.ReplicaKey)
+	SetSources(key cluster.ReplicaKey, sources []cluster.NodeID)
+	SetDraining(key cluster.ReplicaKey, draining bool)
+	SetReason(key cluster.ReplicaKey, reason placement.ReplicaReason)
 	ListReplicas() []placement.ReplicaReport
 }
 
@@ -227,18 +227,19 @@ func (r *reporter) sendReports(ctx context.Context, session directorypb.Director
 
 func (r *reporter) executeCommand(command *directorypb.Command) {
 	location, sources := wire.DecodeLocation(command.Location), wire.ConvertIDs[cluster.NodeID](command.Sources)
+	key := location.GetReplicaKey()
 	switch placement.CommandKind(command.Kind) {
 	case placement.CommandHold:
 		r.hub.HoldReplica(location, sources, time.Duration(command.HoldNanoseconds))
-		r.hub.SetDraining(location.Stream, false)
-		r.hub.SetReason(location.Stream, placement.ReplicaReason(command.Reason))
+		r.hub.SetDraining(key, false)
+		r.hub.SetReason(key, placement.ReplicaReason(command.Reason))
 		if command.NeedsPredecessors {
-			r.hub.PrefetchPredecessors(location.Stream)
+			r.hub.PrefetchPredecessors(key)
 		}
 	case placement.CommandDrain:
-		r.hub.SetDraining(location.Stream, true)
+		r.hub.SetDraining(key, true)
 	case placement.CommandSetSources:
-		r.hub.SetSources(location.Stream, sources)
+		r.hub.SetSources(key, sources)
 	}
 	r.commandExecuted.Store(true)
 }
