@@ -1,5 +1,27 @@
 // Package client publishes to, watches and administers a Bitlark cluster over its public HTTP
 // API. Publisher and Viewer fail over between nodes without help from their caller.
+//
+// # Host names
+//
+// With the default Transport, each new connection to a host name goes to its next address, and after 250 ms without an
+// answer also to the one after that. A 5xx other than no-capacity or slow-link ends the connections to such a name.
+// With another Transport, give one URL for each node. A Viewer's Transport should call the httptrace hooks GetConn,
+// ConnectDone, TLSHandshakeDone, GotConn and Got1xxResponse.
+//
+// # Retries of a Publisher
+//
+// After an acknowledgement, the next upload goes straight to the stream's owner. After a broken connection or a 503,
+// the Publisher repeats the request at the fallbacks that the owner has named, and then at its URLs. Repeated 503s slow
+// it to one attempt in 2 s. It requests /healthz of an https backup every 20 s, which keeps a connection open for a
+// failover.
+//
+// An upload without progress is hedged: the same request also goes to the next node, after twice the recent
+// acknowledgement time, from 0.4 to 1 s, or up to 4 s if the owner itself has been slow. The older attempt stays open.
+// The newer is replaced after 2.5 s without progress, and then after twice as long each time.
+//
+// After 429 or stream-busy, the Publisher waits for Retry-After. After broadcast-ended, it starts a new broadcast with
+// the same segment, and after broadcast-interrupted with the next. After any other 409 it uses the next index.
+// PublishParts keeps up to eight parts in flight.
 package client
 
 import (

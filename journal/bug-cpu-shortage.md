@@ -16,7 +16,7 @@ Deliveries waited for an idle processor without a limit. A saturated server gave
 **The first attempt failed.** It refused a viewer whose segment was over 5 s old, and kept the slot. Drops rose from 7 to 2,934 and 2,412, and no fewer deliveries were late. That refusal waited for the same
 processor as the body, and the viewer was back after 1 s. So the load never fell.
 
-**The [fix](../docs/design/capacity.md#overload)** lowers the load. The refusal waits for no processor and removes the slot. A server whose deliveries fill a whole period admits no displaced viewer either,
+**The [fix](../docs/design/capacity.md#cpu-limit)** lowers the load. The refusal waits for no processor and removes the slot. A server whose deliveries fill a whole period admits no displaced viewer either,
 and spreads their retries. Saturation alone would be the wrong signal for that: handshakes cause it in every restart, while deliveries are in time.
 
 With 60% of the servers' CPU time for 35 s (`cpu_limit`, 3,500 viewers):

@@ -10,6 +10,6 @@ The same load generator ran for 300 s against nine servers of 2 Mbit/s, with see
 | 376866c | 23 | 16% | 553 |
 | 2f5f8cd | 6 | 4% | 0 |
 
-Admission keeps [at most 10% of a link](../docs/design/capacity.md#window-fetches-and-repair) for fetches, and most fetches cross two links. The excess got 503 with `Retry-After`.
+Admission keeps [at most 10% of a link](../docs/design/capacity.md#repair-time) for fetches, and most fetches cross two links. The excess got 503 with `Retry-After`.
 
 At 376866c, 39 of 22,517 answers took over 2.8 s, and none over 3.6 s. Each was at a paused server, or at a directory node while a server paused or died.

@@ -5,7 +5,7 @@ The newest segment followed in the next response, within the 6 s.
 
 **Cause.** An acknowledgement does not wait for replicas, and a first body needed only a proof that was younger than 2.5 s.
 
-**Fix.** A first body waits for the answer to a [query](../docs/design/replication.md#the-newest-segment), and then for the segment that it names.
+**Fix.** A first body waits for the answer to a [query](../internal/replica/doc.go), and then for the segment that it names.
 
 | Option | Verdict |
 |---|---|

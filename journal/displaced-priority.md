@@ -101,7 +101,7 @@ refused and admitted anywhere, so no local rule implies it.
 | One flag for the cluster | A node that hears nobody, or one viewer of a very large stream, would stop all joins |
 | **A mark for each region, pushed to every node, and a refusal that waits for it** | Chosen |
 
-[docs/capacity.md](../docs/design/capacity.md#priority-of-displaced-viewers) has the rules. The argument:
+[docs/capacity.md](../docs/design/capacity.md#admission) has the rules. The argument:
 
 1. A node refuses a displaced viewer for capacity only when the mark of its region is 250 ms old, so every connected node has it.
 2. The viewer retries each second, and each refusal extends the mark to at least 3 s. So the mark lasts as long as the streak.

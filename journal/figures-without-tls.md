@@ -378,7 +378,7 @@ At scale 0.1 the mean peak memory is 224 MB for a server, 38 MB for a directory 
 
 #### Larger scales
 
-Neither attempt has been repeated on today's code, which [evacuates a region](../docs/design/placement.md#evacuating-a-region) more gently and
+Neither attempt has been repeated on today's code, which [evacuates a region](../internal/placement/doc.go) more gently and
 [recovers from congestion](#overload-of-cpu-or-packets). Both ran on 256 hosts with 8 cores.
 
 | | Scale 0.5, `f577f63`, `--directory-hosts` | Full scale, `f577f63` |

@@ -128,14 +128,14 @@ Saves, copies and etcd [come first](cpu-queue.md). The load generator was late i
 The first column of times counts from the restart or the kill. The resume includes the outage of 5 s.
 
 **One core for all nodes.** `scripts/run-on-few-cores.sh` at scale 0.0025 with 40 streams, on a busy machine, between `8b8198b` and `658f1a6`. The tables above predate the
-[limit of an overloaded server](../docs/design/capacity.md#overload). [The journal](bug-cpu-shortage.md) has every run.
+[limit of an overloaded server](../docs/design/capacity.md#cpu-limit). [The journal](bug-cpu-shortage.md) has every run.
 
 | Fault | Result | `9a9aa73` |
 |---|---|---|
 | The servers have 60% of their CPU time for 35 s; 3,500 viewers | 0, 13 and 5 late segments. Most viewers are refused at least once. Deliveries recover in 7 s | 382 and 538 late segments, by up to 35 s; 0 s |
 | All nodes restart at 60 to 90% of the core; 6,000 to 9,500 viewers | 95% of the viewers are back **27 to 54 s** after the restart, and nearly all of the late ones skip segments | 29 to 65 s; once not in 70 |
 
-These restarts use the same set-up, with and without the [lower priority of directory nodes](../docs/design/capacity.md#shared-cores) and the batched extensions of admission holds. Each figure is one run.
+These restarts use the same set-up, with and without the [lower priority of directory nodes](../docs/design/capacity.md#cpu-limit) and the batched extensions of admission holds. Each figure is one run.
 Above 10,000 viewers, some still wait to join, so the lab marks the runs invalid.
 
 | Viewers; use of the core before | 95% of the slots are back, s | Drops | Dropped uploads | Without: s; drops |

@@ -14,7 +14,7 @@ Three outage tests had been given looser bounds to fit it, and others had been d
 
 ## Decision
 
-The viewer guesses nothing. [docs/go-client.md](../docs/integrate/go-client.md#retry-policy) has the four rules.
+The viewer guesses nothing. [docs/go-client.md](../internal/delivery/retry/doc.go) has the four rules.
 
 | Question | Who can answer it | Mechanism | It replaces |
 |---|---|---|---|

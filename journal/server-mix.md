@@ -181,7 +181,7 @@ and 318 (216-321) for 512: `go test ./internal/placement/directory -run - -bench
 
 ### Handshake bursts
 
-`bitlark-lab bench handshake-burst` offers one core with 1,000 viewers five times its capacity for joins, which tests [handshake admission](../docs/design/delivery.md#handshake-admission).
+`bitlark-lab bench handshake-burst` offers one core with 1,000 viewers five times its capacity for joins, which tests [handshake admission](../docs/design/capacity.md#cpu-limit).
 Recovery ends with the last join that fails or takes over 100 ms. The viewers' p99 is from the upload to the last byte. No viewer skipped a segment.
 Measured at `b25510f` over veth, three alternating runs. The targets are 80% and 2 s.
 

@@ -9,7 +9,7 @@ Three guards each had a list of routes, and passed any route that was not listed
 
 ## The rule
 
-[Access and leases](../docs/design/access.md) has it. A lease comes from etcd or from a majority of the stream's holders and voters.
+[Access and leases](../docs/design/delivery.md#leases) has it. A lease comes from etcd or from a majority of the stream's holders and voters.
 A takedown is confirmed once the members that may lack it include no holder, or are no majority. A lease whose request was sent
 after the confirmation therefore has the takedown, and an earlier one ends within 5.6 s.
 

@@ -17,7 +17,7 @@ handshake can: it costs a running node under a millisecond, and a paused node ne
 ## Decision
 
 `internal/delivery/retry` is a state machine, which the client and the simulator share.
-[docs/go-client.md](../docs/integrate/go-client.md#retry-policy) has its rules. This entry describes its first version, up to d88aed5.
+[docs/go-client.md](../internal/delivery/retry/doc.go) has its rules. This entry describes its first version, up to d88aed5.
 [retry-budget.md](retry-budget.md) has the second.
 
 **The promise is weaker, deliberately.** After its server fails, the viewer keeps the 6 s only on a link of at least twice the bitrate,

@@ -47,7 +47,7 @@ sleep_until_second $end_second
 limit_packets "$later_percent"
 wait || true # The lab knows of no fault, so it reports violations.
 
-# The definitions are those of a cpu_limit event in docs/lab/report.md.
+# The definitions are those of a cpu_limit event in internal/lab/runner/result/shortage.go.
 jq -r --argjson from $start_second --argjson to $end_second --arg rate $normal_rate '
   def compute_rate: (map(.delivery_count // 0) | add) / (map(.audience_size // 1) | add);
   def compute_median: map(.background_join_ms | select(.count > 0) | .p50 // infinite) | sort | .[length / 2 | floor] // 0;

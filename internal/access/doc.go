@@ -41,8 +41,12 @@
 // # Confirmation
 //
 // A directory node sends a committed change to the holders, directly and through each other. After 0.4 s it also asks
-// the voters. docs/design/access.md lists the evidence that it needs.
+// the voters. Silence and refused connections prove nothing.
 //
+//   - Each change needs evidence that the pair cannot save with the old key: the owner's receipt, the backup's seal,
+//     the removal of a holder, or the voters' proof.
+//   - A takedown or a private stream also needs evidence that no lease can be renewed: in each lease group, receipts or
+//     removals of both holders, or of at least half of the members.
 //   - The record keeps the group of a former holder until its segments expire, because it may be partitioned together
 //     with its voters.
 //   - Each record has the stream's takedown and access, for a group whose members have all missed them.

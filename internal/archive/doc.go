@@ -1,5 +1,5 @@
 // Package archive is `bitlark record`. It copies the window of a stream, over the public API, to HLS in a [Store].
-// docs/integrate/record.md describes the files.
+// docs/integrate/clips.md describes the files.
 //
 // An archive is a sequence of recordings, and index.m3u8 names the newest. A recording is a directory with its
 // segments and a finished media playlist.

@@ -10,4 +10,9 @@
 //     client.DefaultMaxBacklog, the connection closes.
 //   - Only the encoder's clean stop ends the broadcast. After any other end, viewers wait for its next connection.
 //   - The broadcast is active only while frames arrive, so the cluster can replace that of a half-open connection.
+//
+// The declared bitrate is 110% of that in the encoder's metadata, or else of the measured one, and rises with the
+// average over 6 s. Input that is faster than real time is paced after its first 6 s; SRT has no backpressure, so its
+// callers must pace a file themselves. An immediate reconnect saves its first segment after about 2.5 s and one
+// keyframe interval.
 package ingress

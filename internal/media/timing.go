@@ -1,4 +1,3 @@
-// Package media cuts MPEG-TS at keyframes and inspects MPEG-TS and fragmented MP4 segments.
 package media
 
 import (

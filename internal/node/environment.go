@@ -1,4 +1,3 @@
-// Package node assembles the services of each role into a running node.
 package node
 
 import (

@@ -1,4 +1,4 @@
-// Package layout_test enforces the import rules between the packages of docs/design/architecture.md.
+// Package layout_test enforces the import rules between the packages of CONTRIBUTING.md.
 package layout_test
 
 import (

@@ -1,7 +1,18 @@
 // Package admission decides whether a server has egress capacity for a viewer. It performs no
 // I/O and reads no clock.
 //
-// docs/design/capacity.md has the limits for new and displaced viewers.
+// # Limits
+//
+// The limits are shares of the capacity. The background is the reservation for window fetches and repair.
+//
+//   - A new viewer, or one that moves from a draining replica, needs viewers at or below 88%, with copies 93%, and with
+//     the background 95%.
+//   - A displaced viewer, one that moves from a draining or overcommitted server, and a switch to a higher bitrate need
+//     all three at or below 97%.
+//
+// Window fetches reserve their requested rate, averaged over 10 s, up to 10%. Repair reserves the rate that sends in 48
+// s the windows that are shared with the largest partner, or with all suspected ones. When the background grows,
+// viewers move to servers with room. After a switch to a lower rendition, a slot keeps the difference for 10 s.
 //
 // # Capacity that is kept for displaced viewers
 //

@@ -14,4 +14,11 @@
 //
 // First segments and live deliveries start at their deadline, whatever the load. Once a save has waited 0.4 s for a
 // backup that answers pings, orders 4 to 7 pause while that delay grows, for at most 10% of the link.
+//
+// # Rates
+//
+// Transfers start at 86% of the capacity, and at 98% once they have waited for a second. The share of window fetches
+// and repair is what viewers and copies leave of those 98%, from 1 to 20%. While a repair waits, fetches get at most
+// 10%. A repair keeps to its reservation while viewers wait, and otherwise to 1.6 times that, or 25 MB/s if that is
+// more.
 package egress

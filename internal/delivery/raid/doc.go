@@ -11,4 +11,9 @@
 // A segment of the source that would start less than 0.4 s before the switch, given the egress backlog, is held until
 // that 204. A viewer that stays gets it with its next request. One that is already queued starts by then, whatever the
 // load.
+//
+// A server that starts, or gains its first viewer, during the countdown starts the copy within 0.5 s. It withdraws the
+// raid's headers while the target has had no freshness proof for 4.5 s. A viewer that joins the source after its
+// instant stays there, but for 30 s the raid still reaches one that resumes. A server without etcd keeps the raids that
+// it knows, and misses announcements and cancellations.
 package raid

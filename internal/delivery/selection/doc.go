@@ -3,8 +3,12 @@
 //
 // # Deadlines
 //
-// A body's deadline is 5 s after the segment's save. docs/design/delivery.md has the table that chooses between the
-// successor, the newest segment, a wait and a refusal. These rules refine it.
+// A body's deadline is 5 s after the segment's save. The first rule that applies decides:
+//
+//   - The successor is sent if it is in time after the server's queue, and is owed or leaves time for the newest.
+//   - The newest segment is sent, with a marker for the others, if it is in time.
+//   - The request waits if a fresh segment would be in time, and the successor's deadline has not passed.
+//   - Otherwise it gets 503 slow-link.
 //
 // A first body follows a join, a switch, newest=1 or a slow-link refusal. It is the newest segment that was
 // acknowledged max_stale before the request, or a later one, and has the deadline of the next one.

@@ -17,4 +17,18 @@
 //
 // A saturated server starts nothing that adds to its load. It holds a new viewer's refusal for 2.1 s, waits longer for
 // other nodes, and refuses instead of redirecting if a proof is late.
+//
+// # Thresholds
+//
+// A server sends 20 probes a second. It is saturated if probes were 10 ms late, or deliveries waited for a processor,
+// for two thirds of the last 2 s. Its reserve is reached if it has used three quarters of its processors in that time,
+// not counting 2 ms for each join. In both cases, a server with 200 viewers admits only displaced ones.
+//
+// The backlog is the time for which deliveries have waited without a break, and without yielding to resumes. From 1 s,
+// a viewer whose segment still waits 5 s after its save loses its slot, and a waiting window fetch gets 503. From 2 s,
+// a saturated server refuses displaced viewers too, with a Retry-After of 1 to 8 s, and then admits 2% more each second
+// while the backlog is shorter.
+//
+// A server that needs under 0.75 cores runs with GOMAXPROCS 1, until work waits for 10 ms or a large garbage collection
+// is near. A directory node raises its nice value by 10, which Linux compares only within one control group.
 package cpu

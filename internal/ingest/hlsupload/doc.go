@@ -15,4 +15,22 @@
 //
 // All other state is local to a server, and affects only waits, durations and discontinuities. A timeout can
 // drop a file, but never attributes one.
+//
+// # Waits
+//
+//   - A file with a higher run name waits for the end of the previous run: about 2 s, or up to 10 s for its backlog.
+//   - A file that overtakes its predecessor waits 2 s; 10 s if that body is arriving, and 13 s if it is blocked at
+//     another server. The predecessor then gets 409, and viewers get a discontinuity.
+//   - If a file is in no playlist after 0.8 s, its duration is read from the media, and no file waits for a playlist in
+//     the next 16 s. After a lost file it gets 400, unless the run's first file had no playlist either.
+//   - A fragment without init.mp4 gets 400 after 8 s. With -hls_fmp4_init_resend 1, ffmpeg repeats that file. Its
+//     request waits up to 2 minutes for etcd, which keeps it for at least 12 hours after the run's last file.
+//   - Up to 192 files of a stream wait at a server, each for 15 s.
+//
+// # Other responses
+//
+// A repeated file keeps its number, and a DELETE is ignored. A lower run name gets 409, also after the higher run has
+// ended. A file that differs from an earlier one with its name shows two processes, so its run gets 400 from then on. A
+// .ts file of random bytes whose size is a multiple of 16 counts as encrypted, and is refused. A playlist with
+// EXT-X-ENDLIST ends the broadcast of its own run, after the last file.
 package hlsupload

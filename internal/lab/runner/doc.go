@@ -38,4 +38,15 @@
 //   - SUSPECT: Apparent violations by clause, including those that a fault will excuse.
 //   - retries, failed at: The most frequent causes of failure; the nodes, as ID@host index, with the most unanswered
 //     or 5xx requests.
+//
+// # Large or busy fleets
+//
+//   - Above about 100 hosts, add --directory-hosts and --metadata-hosts, because the packet rates of those nodes grow
+//     with the fleet.
+//   - On hosts that are over a third busy, add --interleave-regions and --coalesce-responses, and enable transparent
+//     huge pages. Do not coalesce with --scheduler off, where bodies are slow.
+//   - Do not set GOMAXPROCS, which would limit etcd too. If the hosts' packet rate is the limit, see
+//     scripts/filter-lab-acks.sh.
+//   - Declare a fault from outside the lab, such as a power cut, with merge --fault. A failure that depends on a
+//     stream's servers is then undecided, which makes the run invalid.
 package runner

@@ -19,4 +19,15 @@
 //     one of the first track, and the other renditions' segments start without a keyframe.
 //   - A track that lags or stops delays the others once, by at most maxHoldDuration.
 //   - A rendition that must end a segment early, as at a change of its format, starts the next index early. The others are not cut.
+//
+// # Irregular input
+//
+//   - After a loss, or timestamps that fall or jump by over 1 s (10 s without audio), the next period starts at a
+//     keyframe.
+//   - Audio that starts over 1.8 s late joins the current MPEG-TS segment, and the next keyframe has a discontinuity.
+//   - Audio that changes its format alone, or starts late in MP4, starts a period. Unless a keyframe follows within 450
+//     ms, that period starts without one, and browsers may skip its first segment.
+//   - After a pause of the audio of over 1 s, the next keyframe has a discontinuity.
+//   - A track that stops for 10 s is removed, and the other continues in a new period.
+//   - After 30 s or the size limit without a keyframe, a segment starts without one.
 package segmenter

@@ -1,7 +1,7 @@
 // Package segmentlog stores segments durably in append-only files that all streams share. The log maps a key (stream,
 // epoch, position) to opaque metadata and a body. Package ownership decides what to store and when it expires.
-// Deletions are not recorded: after a restart, it expires those entries again. docs/design/storage.md lists the result
-// of each disk failure.
+// Deletions are not recorded: after a restart, it expires those entries again. Appends move to a new file after
+// 256 MiB or 30 s, and a file is removed with its last entry.
 //
 // # Invariants
 //
@@ -19,6 +19,16 @@
 // later sync writes.
 //
 // A tail before wrong bytes shows that higher positions are unused only together with the other holder's tail.
+//
+// # Failures
+//
+//   - After a full disk, or a failed write or sync, that batch fails and the next one gets a new file. Reads continue,
+//     and a full disk can be opened.
+//   - After a checksum mismatch or a read error, the server fetches the entry again, and keeps it until that copy is
+//     durable.
+//   - A record with wrong bytes during recovery is omitted, and its file is read again for 315 s. If the file then has
+//     more records, the server starts again in the same process.
+//   - After a failed read or sync during recovery, or at an unknown version, Open fails and changes no file.
 //
 // # Scrub
 //

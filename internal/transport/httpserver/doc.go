@@ -8,13 +8,22 @@
 //
 // A GET, DELETE or OPTIONS without a body, which arrives in one read of at most 2 KiB, is answered by a shared worker.
 // Its connection has no goroutine while it is idle or its live poll is held. Any other request passes its connection
-// to net/http permanently. The handlers are the same, but each request then costs more. Performance (docs/performance.md)
-// describes the write paths and their cost.
+// to net/http permanently. The handlers are the same, but each request then costs more.
 //
 // # Restarts
 //
 // A server that had HTTPS viewers before its restart listens before it has registered, so that their handshakes
 // overlap with its start. Until then it holds a resume for up to 2.1 s, and answers any other request with 503.
 //
-// docs/design/delivery.md describes the listen backlog and the connection limit.
+// # Limits
+//
+// TLS handshakes wait in the kernel's listen backlog, in order of arrival and without a timeout, so one that its client
+// has closed costs no cryptography. The backlog holds 512 for each processor, up to net.core.somaxconn. The priority
+// listener has its own backlog, and no limit on handshakes.
+//
+// At 7/8 of the limit of open files, a new connection replaces the one that has been idle for longest, which on a
+// server must be 10 s. Otherwise it replaces the oldest that has sent no request, which may be itself. A running
+// request is never interrupted. A server gets no redirects while under 1/32 of its connections are free or that idle.
+//
+// The write of a live body may take 15 s, and that of a window body 60 s. At shutdown, running requests get 3 s.
 package httpserver

@@ -16,4 +16,9 @@
 // have used a period's part of it, they are stopped by a signal until the next period of 100 ms, as under a
 // container's limit. It needs no privilege and changes no setting of the machine. The share holds for their sum, as on
 // a shared host: a directory node that gets busy takes its time from the servers.
+//
+// # Random faults
+//
+// --random-faults draws kills, wipes, pauses, partitions, link delays and broadcaster restarts of 0.5 to 15 s, one at a
+// time, with at least 60 s between wipes.
 package fault

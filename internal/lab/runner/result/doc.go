@@ -3,7 +3,7 @@
 //
 // # Figures
 //
-// The report derives its keys (docs/lab/report.md) from these measurements:
+// The report derives its keys (report.Report and Details) from these measurements:
 //
 //   - Join time: From the scheduled arrival, on cold connections, to the last byte of the first segment. A viewer
 //     neither leaves nor switches before that. One that is never served counts as infinite.
@@ -34,4 +34,15 @@
 //   - connect, handshake: The TCP and the TLS handshake.
 //   - redirect, playlist, headers: From a request to the headers of a redirect, of a playlist and of the segment.
 //   - body: From the segment's headers to its last byte.
+//
+// # Invalid runs
+//
+// A report is invalid if:
+//
+//   - the workers' timers were late by more than 50 ms at p99, or ever by more than 1 s;
+//   - a worker ran out of file descriptors or ports;
+//   - more than 1% of the initial viewers were still joining at time 0;
+//   - no upload was acknowledged, or a viewer had no entry list although --entry is servers;
+//   - a fault would excuse a failure if it had touched the stream, and its snapshot lacks that stream;
+//   - a process crashed, a fault hit no node, or a host's result is missing.
 package result
