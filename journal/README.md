@@ -80,6 +80,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [loss-of-16-packets](loss-of-16-packets.md): A loss that the continuity counter hides
 - [low-latency-hls](low-latency-hls.md): Low-Latency HLS
+- [manual-by-reader](manual-by-reader.md): Which facts stand in the manual
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
