@@ -30,6 +30,7 @@ type Options struct {
 	Loopback          bool          `help:"Connect over loopback instead of the veth pair. It flatters every server."`
 	ServerCoreCount   uint8         `help:"Cores of the server, instead of the scenario's count. Raise it if a server is saturated under a cadence."`
 	BurstPackets      uint8         `help:"Packets that the server sends, and a client acknowledges, at once. Default: 8 in mix, otherwise 64 KiB."`
+	TSORTTLog         uint8         `name:"tso-rtt-log" default:"9" help:"The server's net.ipv4.tcp_tso_rtt_log in tls-reference-link. The kernel's default is 9."`
 	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
 	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
 	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`
@@ -68,6 +69,8 @@ func Run(ctx context.Context, options Options, commands Commands) error {
 		}
 		if serverCoreCount = max(serverCoreCount, selected.coreCount); selected.isMix {
 			supportCoreCount = max(mixSupportCoreCount, len(cores)/3)
+		} else if selected.hasReferenceLink {
+			supportCoreCount = max(supportCoreCount, len(cores)/2) // They also run the link's forwarders.
 		}
 	}
 	if requiredCount := supportCoreCount + serverCoreCount + minClientCoreCount; len(cores) < requiredCount {
@@ -120,6 +123,15 @@ func (h *hostInput) runScenario(ctx context.Context, name string) ([]*row, error
 	}
 	if err := runScript(ctx, steeringScript, serverCores.formatMask(), clientCores.formatMask()); err != nil {
 		return nil, fmt.Errorf("steer packets: %w", err)
+	}
+	if selected.hasReferenceLink {
+		link, err := startReferenceLink(ctx, h.Options, serverCores, clientCores)
+		if err != nil {
+			return nil, fmt.Errorf("create the reference link: %w", err)
+		}
+		defer func() {
+			fmt.Fprintf(os.Stderr, "%s: %.1f%% of the packets were late\n", name, link.Close().ComputeLatePercent())
+		}()
 	}
 	selected.Address, selected.ServerCores = serverAddress, serverCores
 	selected.Warmup, selected.Duration = max(h.Options.Warmup, selected.Warmup), h.Options.Duration

@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"strconv"
+
+	"bitlark.example/bitlark/internal/lab/linksim"
+	"bitlark.example/bitlark/internal/lab/realnet"
 )
 
 // The addresses exist only inside the benchmark's namespaces, which have no other route.
@@ -43,6 +47,42 @@ const burstScript = `
 ip link set veth-server gso_max_segs $(($1 ? $1 : 65535))
 ip -n client route replace 192.0.2.0/24 dev veth-client quickack $(($1 > 0))
 `
+
+// referenceLinkScript routes the clients through the devices of a realnet.Link, and steers as steeringScript does.
+const referenceLinkScript = `
+ip route add 192.0.2.2 dev "$1" src 192.0.2.1 congctl "$2" initcwnd 64
+ip -n client route add 192.0.2.1 dev "$1" src 192.0.2.2 quickack 1
+echo "$3" > /proc/sys/net/ipv4/tcp_tso_rtt_log
+echo 1 > /proc/sys/net/ipv4/tcp_no_metrics_save
+echo "$4" | tee /sys/class/net/"$1"/queues/rx-*/rps_cpus
+ip netns exec client sh -c "echo $5 | tee /sys/class/net/$1/queues/rx-*/rps_cpus"
+`
+
+// startReferenceLink puts each client behind the reference client's link. The caller must close the result.
+func startReferenceLink(ctx context.Context, options Options, serverCores, clientCores coreSet) (*realnet.Link, error) {
+	servers, err := realnet.OpenNamespace("/proc/self/ns/net")
+	if err != nil {
+		return nil, err
+	}
+	defer servers.Close()
+	clients, err := realnet.OpenNamespace("/run/netns/" + clientNamespace)
+	if err != nil {
+		return nil, err
+	}
+	defer clients.Close()
+	link, err := realnet.NewLink(servers, clients, realnet.Options{
+		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: linksim.ReferenceRateBps, BurstPackets: realnet.MaxBurstPackets,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := runScript(ctx, referenceLinkScript, realnet.LinkDevice, options.CongestionControl, strconv.Itoa(int(options.TSORTTLog)),
+		serverCores.formatMask(), clientCores.formatMask()); err != nil {
+		link.Close()
+		return nil, err
+	}
+	return link, nil
+}
 
 func runScript(ctx context.Context, script string, arguments ...string) error {
 	output, err := exec.CommandContext(ctx, "sh", append([]string{"-ec", script, "sh"}, arguments...)...).CombinedOutput()

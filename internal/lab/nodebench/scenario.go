@@ -25,6 +25,8 @@ type scenario struct {
 	isMix bool
 	// hasParts makes Bitlark's broadcasts and viewers use parts.
 	hasParts bool
+	// hasReferenceLink gives each client 100 Mbit/s and a round trip of 20 ms, so that TCP paces as it does for a real viewer.
+	hasReferenceLink bool
 	load.Spec
 }
 
@@ -63,6 +65,8 @@ func listScenarios() []scenario {
 		}
 	}
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
+	addScenario("tls-reference-link", 1, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 250, StreamCount: 10, Interval: segmentDuration})
+	scenarios[len(scenarios)-1].hasReferenceLink = true
 	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
 	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {7500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
 		for _, prefix := range []string{"small", "tls-small"} {

@@ -13,7 +13,7 @@ const (
 	mtuBytes = 1500
 	// segmentPayloadBytes is the TCP payload of a full packet with timestamps.
 	segmentPayloadBytes = 1448
-	// MaxBurstPackets is the most packets that segmentation offload may join. At 100 Mbit/s they
+	// MaxBurstPackets is the most packets that a receiver gets at once. At 100 Mbit/s they
 	// take 1 ms.
 	MaxBurstPackets = 8
 	// offloadHeaderBytes is the virtio-net header before each packet.
@@ -62,7 +62,9 @@ type forwarder struct {
 	lossShare    float64
 	clientQueue  time.Duration
 	portMask     uint16 // Ports that are equal under it share a link.
+	burstPackets int
 
+	readBuffer  [offloadHeaderBytes + 1<<16]byte
 	slots       [][]delayedPacket // A timing wheel.
 	nextSlot    int64
 	linkFreeAt  [1 << 16]time.Duration // By client port.
@@ -80,6 +82,7 @@ func newForwarder(descriptors [2]int, options Options) *forwarder {
 		delay:        delay,
 		clientQueue:  clientQueue,
 		portMask:     portMask,
+		burstPackets: options.BurstPackets,
 		lossShare:    options.LossShare,
 		byteDuration: 8 * float64(time.Second) / float64(options.ClientRateBps),
 		slots:        make([][]delayedPacket, (delay+clientQueue+defaultClientQueue)/slotDuration),
@@ -100,34 +103,44 @@ func (f *forwarder) forwardPackets(ctx context.Context) {
 
 func (f *forwarder) readPackets(side int, now time.Duration) (packetCount int) {
 	for ; packetCount < readsPerPass; packetCount++ {
-		if len(f.freeBuffers) == 0 {
-			f.freeBuffers = append(f.freeBuffers, make([]byte, bufferBytes))
-		}
-		buffer := f.freeBuffers[len(f.freeBuffers)-1][:bufferBytes]
-		length, err := syscall.Read(f.descriptors[side], buffer)
+		length, err := syscall.Read(f.descriptors[side], f.readBuffer[:])
 		if err != nil {
 			break // The queue is empty.
 		}
-		if length = offloadHeaderBytes + applyLoss(buffer[offloadHeaderBytes:length], f.lossShare); length == offloadHeaderBytes {
-			continue
-		}
-		packet := delayedPacket{data: buffer[:length], sideTo: 1 - side, arriveAt: now + f.delay}
-		if side == routerSide {
-			// The destination port, after an IPv4 header without options.
-			linkFreeAt := &f.linkFreeAt[binary.BigEndian.Uint16(buffer[offloadHeaderBytes+22:])&f.portMask]
-			if *linkFreeAt > now+f.clientQueue {
-				f.statistics.DroppedPacketCount++
-				continue
+		for offset, hasPiece := 0, true; hasPiece; hasPiece = offset > 0 {
+			if len(f.freeBuffers) == 0 {
+				f.freeBuffers = append(f.freeBuffers, make([]byte, bufferBytes))
 			}
-			payloadBytes := max(length-offloadHeaderBytes-(mtuBytes-segmentPayloadBytes), 0)
-			*linkFreeAt = max(*linkFreeAt, now) + time.Duration(float64(payloadBytes)*f.byteDuration)
-			packet.arriveAt = *linkFreeAt + f.delay
+			buffer := f.freeBuffers[len(f.freeBuffers)-1][:bufferBytes]
+			copy(buffer, f.readBuffer[:offloadHeaderBytes])
+			var pieceLength int
+			pieceLength, offset = copyBurstPiece(buffer[offloadHeaderBytes:], f.readBuffer[offloadHeaderBytes:length], offset, f.burstPackets)
+			pieceLength = applyLoss(buffer[offloadHeaderBytes:][:pieceLength], f.lossShare)
+			if pieceLength > 0 && f.schedulePacket(buffer[:offloadHeaderBytes+pieceLength], side, now) {
+				f.freeBuffers = f.freeBuffers[:len(f.freeBuffers)-1]
+			}
 		}
-		f.freeBuffers = f.freeBuffers[:len(f.freeBuffers)-1]
-		slot := &f.slots[max(int64(packet.arriveAt/slotDuration), f.nextSlot)%int64(len(f.slots))]
-		*slot = append(*slot, packet)
 	}
 	return packetCount
+}
+
+// schedulePacket keeps data until its arrival, unless the queue of its client's link is full.
+func (f *forwarder) schedulePacket(data []byte, side int, now time.Duration) (isKept bool) {
+	packet := delayedPacket{data: data, sideTo: 1 - side, arriveAt: now + f.delay}
+	if side == routerSide {
+		// The destination port, after an IPv4 header without options.
+		linkFreeAt := &f.linkFreeAt[binary.BigEndian.Uint16(data[offloadHeaderBytes+22:])&f.portMask]
+		if *linkFreeAt > now+f.clientQueue {
+			f.statistics.DroppedPacketCount++
+			return false
+		}
+		payloadBytes := max(len(data)-offloadHeaderBytes-burstHeaderBytes, 0)
+		*linkFreeAt = max(*linkFreeAt, now) + time.Duration(float64(payloadBytes)*f.byteDuration)
+		packet.arriveAt = *linkFreeAt + f.delay
+	}
+	slot := &f.slots[max(int64(packet.arriveAt/slotDuration), f.nextSlot)%int64(len(f.slots))]
+	*slot = append(*slot, packet)
+	return true
 }
 
 func (f *forwarder) writeDuePackets(now time.Duration, startedAt time.Time) {

@@ -32,6 +32,12 @@ func NewNamespace() (*Namespace, error) {
 	return namespace, nil
 }
 
+// OpenNamespace refers to the existing namespace at path.
+func OpenNamespace(path string) (*Namespace, error) {
+	file, err := os.Open(path)
+	return &Namespace{file: file}, err
+}
+
 // Close releases this process's reference to the namespace.
 func (n *Namespace) Close() { n.file.Close() }
 

@@ -2,12 +2,9 @@ package realnet
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net"
 	"strconv"
-	"sync"
-	"syscall"
 	"time"
 )
 
@@ -50,13 +47,10 @@ type Network struct {
 	// Clients is the namespace of all clients.
 	Clients *Namespace
 
-	options        Options
-	router         *Namespace
-	hosts          []*Host
-	descriptors    []int
-	forwarders     []*forwarder
-	stopForwarders context.CancelFunc
-	goroutines     sync.WaitGroup
+	options Options
+	router  *Namespace
+	link    *Link
+	hosts   []*Host
 }
 
 // Host is a namespace on the bridge of a Network.
@@ -70,51 +64,31 @@ func (h *Host) FormatAddress(port int) string { return net.JoinHostPort(h.IP, st
 
 // NewNetwork returns a Network without hosts. The caller must call Close.
 func NewNetwork(options Options) (*Network, error) {
-	if options.RoundTrip < 0 || options.ClientRateBps < 2e6 || options.BurstPackets < 1 || options.BurstPackets > MaxBurstPackets {
-		return nil, fmt.Errorf("options are %+v, expected RoundTrip >= 0, ClientRateBps >= 2000000 and BurstPackets from 1 to %d",
-			options, MaxBurstPackets)
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	network := &Network{options: options, stopForwarders: cancel}
-	if err := network.connectClients(ctx); err != nil {
+	network := &Network{options: options}
+	if err := network.connectClients(); err != nil {
 		network.Close()
 		return nil, err
 	}
 	return network, nil
 }
 
-func (n *Network) connectClients(ctx context.Context) (err error) {
+func (n *Network) connectClients() (err error) {
 	if n.router, err = NewNamespace(); err != nil {
 		return err
 	}
 	if n.Clients, err = NewNamespace(); err != nil {
 		return err
 	}
-	forwarderCount := queueCount
-	if n.options.SharesClientLink { // A link belongs to one forwarder.
-		forwarderCount = 1
+	if n.link, err = NewLink(n.router, n.Clients, n.options); err != nil {
+		return err
 	}
-	for range forwarderCount {
-		var descriptors [2]int
-		for side, namespace := range []*Namespace{routerSide: n.router, clientSide: n.Clients} {
-			if descriptors[side], err = openTunnelQueue(namespace.file, "tunnel"); err != nil {
-				return err
-			}
-			n.descriptors = append(n.descriptors, descriptors[side])
-		}
-		n.forwarders = append(n.forwarders, newForwarder(descriptors, n.options))
-	}
-	startTunnel := fmt.Sprintf("ip link set tunnel mtu %d gso_max_segs %d txqueuelen 20000 up", mtuBytes, n.options.BurstPackets)
-	if err := n.router.RunCommands(startTunnel, "ip route add "+clientAddress+" dev tunnel",
+	if err := n.router.RunCommands("ip route add "+clientAddress+" dev "+LinkDevice,
 		"ip link add name hosts up type bridge", "ip address add "+routerAddress+"/24 dev hosts"); err != nil {
 		return err
 	}
-	if err := n.Clients.RunCommands(startTunnel, "ip address add "+clientAddress+" dev tunnel",
-		"ip route add default dev tunnel congctl "+cmp.Or(n.options.CongestionControl, defaultCongestionControl)); err != nil {
+	if err := n.Clients.RunCommands("ip address add "+clientAddress+" dev "+LinkDevice,
+		"ip route add default dev "+LinkDevice+" congctl "+cmp.Or(n.options.CongestionControl, defaultCongestionControl)); err != nil {
 		return err
-	}
-	for _, forwarder := range n.forwarders {
-		n.goroutines.Go(func() { runWithHighPriority(func() { forwarder.forwardPackets(ctx) }) })
 	}
 	return n.router.SetParameters(map[string]string{"ipv4/ip_forward": "1"})
 }
@@ -168,18 +142,9 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 
 // Close removes the network, and returns the totals of its forwarder.
 func (n *Network) Close() (total ForwarderStatistics) {
-	n.stopForwarders()
-	n.goroutines.Wait()
-	for _, forwarder := range n.forwarders {
-		total.PacketCount += forwarder.statistics.PacketCount
-		total.LatePacketCount += forwarder.statistics.LatePacketCount
-		total.MaxLateness = max(total.MaxLateness, forwarder.statistics.MaxLateness)
-		total.DroppedPacketCount += forwarder.statistics.DroppedPacketCount
+	if n.link != nil {
+		total = n.link.Close()
 	}
-	for _, descriptor := range n.descriptors {
-		syscall.Close(descriptor)
-	}
-	n.descriptors = nil
 	for _, host := range n.hosts {
 		host.Close()
 	}
