@@ -63,6 +63,8 @@ func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
 	flags.BoolVar(&options.EntersAtServers, "enter-at-servers", true, "make three viewers in four join from an entry list")
 	flags.BoolVar(&options.HasControlStream, "control-stream", false, "run only two equal streams with --viewers fast viewers each, and compare their lags")
 	flags.BoolVar(&options.HasParts, "parts", false, "add three streams that are published and watched in parts, one with renditions, at whose servers the faults aim")
+	flags.BoolVar(&options.HasIngress, "ingress", false, "add a stream over RTMP and one over SRT, at whose servers the faults aim; needs ffmpeg")
+	flags.BoolVar(&options.HasAccessChanges, "access", false, "add streams that become private and public, lose their keys and are taken down during the faults")
 	flags.Func("adversaries", "kinds of viewers that disturb the raided stream, separated by commas: "+strings.Join(traffic.ListAdversaryNames(), ","),
 		func(list string) (err error) {
 			options.Adversaries, err = parseNames(list, traffic.ListAdversaryNames())
@@ -88,13 +90,15 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	outputDirectory := flags.String("output-directory", "bin/blackbox-run", "new directory for data, logs and history.json")
 	capacity := flags.Int("server-capacity-mbps", 20, "capacity of each of the nine servers")
 	usesTLS := flags.Bool("tls", true, "serve HTTPS")
-	scenarioList := flags.String("faults", strings.Join(faults.ListScenarioNames(), ","), "fault scenarios, separated by commas")
+	scenarioList := flags.String("faults", strings.Join(slices.DeleteFunc(faults.ListScenarioNames(), faults.IsPartition), ","),
+		"fault scenarios, separated by commas. As root and with nft, also partition- owner, backup, replica, holders, region and link")
 	parseFlags(flags)
 	scenarios, err := parseNames(*scenarioList, faults.ListScenarioNames())
 	if err != nil {
 		return fmt.Errorf("--faults: %w", err)
 	}
-	if options.Links, err = deployment.EnterNetworkNamespace(); err != nil {
+	hasPartitions := slices.ContainsFunc(scenarios, faults.IsPartition)
+	if options.Links, err = deployment.EnterNetworkNamespace(hasPartitions); err != nil {
 		return fmt.Errorf("create a network namespace: %w", err)
 	}
 
@@ -107,6 +111,11 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.StopCluster()) }()
+	if hasPartitions {
+		if err := cluster.EnablePartitions(); err != nil {
+			return fmt.Errorf("enable partitions: %w", err)
+		}
+	}
 	load, err := traffic.NewLoad(ctx, &cluster.Cluster, *options)
 	if err != nil {
 		return err

@@ -41,6 +41,12 @@ type Cluster struct {
 	Nodes      []Node `json:"nodes"`
 	// CAFile holds the authority of the nodes' certificates. Without it, the system's authorities apply.
 	CAFile string `json:"ca_file"`
+	// RTMPURLs and SRTURLs are those of the ingresses.
+	RTMPURLs []string `json:"rtmp_urls"`
+	SRTURLs  []string `json:"srt_urls"`
+	// PlaybackSecret is the first line of PlaybackSecretFile.
+	PlaybackSecretFile string `json:"playback_secret_file"`
+	PlaybackSecret     string `json:"-"`
 
 	authorities *x509.CertPool
 }
@@ -55,6 +61,13 @@ func ReadCluster(path string) (*Cluster, error) {
 	cluster.Nodes = cluster.FilterNodes(func(node Node) bool { return node.Role != "ingress" })
 	if len(cluster.ListNodes(RoleDirectory)) == 0 {
 		return nil, fmt.Errorf("%s has no node with role %q", path, RoleDirectory)
+	}
+	if cluster.PlaybackSecretFile != "" {
+		content, err := os.ReadFile(cluster.PlaybackSecretFile)
+		if err != nil {
+			return nil, err
+		}
+		cluster.PlaybackSecret, _, _ = strings.Cut(string(content), "\n")
 	}
 	if cluster.CAFile != "" {
 		content, err := os.ReadFile(cluster.CAFile)
@@ -96,13 +109,16 @@ func (c *Cluster) ListNodes(role string) []Node {
 }
 
 // FindNodeID returns the ID of the node that serves url, or "" if the URL is outside the cluster.
-func (c *Cluster) FindNodeID(url string) string {
+func (c *Cluster) FindNodeID(url string) string { return c.FindNode(url).ID }
+
+// FindNode returns the node that serves url, or the zero value.
+func (c *Cluster) FindNode(url string) Node {
 	for _, node := range c.Nodes {
 		if strings.HasPrefix(url+"/", node.URL+"/") {
-			return node.ID
+			return node
 		}
 	}
-	return ""
+	return Node{}
 }
 
 // IsServer reports whether the node with this ID is a server.

@@ -27,8 +27,8 @@ type Links struct {
 }
 
 // EnterNetworkNamespace replaces this process with the same command in a new network namespace. In that
-// process it configures the loopback interface, and returns.
-func EnterNetworkNamespace() (*Links, error) {
+// process it configures the loopback interface, and returns. needsGroupIDs avoids a user namespace, and requires root.
+func EnterNetworkNamespace(needsGroupIDs bool) (*Links, error) {
 	loopback, err := net.InterfaceByName("lo")
 	if err != nil {
 		return nil, err
@@ -38,7 +38,11 @@ func EnterNetworkNamespace() (*Links, error) {
 		if err != nil {
 			return nil, err
 		}
-		return nil, syscall.Exec(path, append([]string{path, "--map-root-user", "--net"}, os.Args...), os.Environ())
+		argv := []string{path, "--net"}
+		if !needsGroupIDs {
+			argv = append(argv, "--map-root-user")
+		}
+		return nil, syscall.Exec(path, append(argv, os.Args...), os.Environ())
 	}
 	links := &Links{freeIndexes: make(chan int, linkCount)}
 	commands := []string{"qdisc add dev lo root handle 1: htb direct_qlen 100000", "filter add dev lo parent 1: protocol ip prio 1 u32 match ip dst 127.0.0.0/8 flowid 1:"}

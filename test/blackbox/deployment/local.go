@@ -23,7 +23,8 @@ type Local struct {
 	binary        string
 	dataDirectory string
 	supervisor    *exec.Cmd
-	processIDs    map[string]int // By node ID; a killed node has no entry.
+	processIDs    map[string]int    // By node ID; a killed node has no entry.
+	groupIDs      map[string]uint32 // By node ID; empty without partitions.
 }
 
 // StartLocal runs `binary dev` with the flags in dataDirectory, which must not exist.
@@ -31,10 +32,10 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 	if err := os.Mkdir(dataDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	local := &Local{binary: binary, dataDirectory: dataDirectory, processIDs: map[string]int{}}
+	local := &Local{binary: binary, dataDirectory: dataDirectory, processIDs: map[string]int{}, groupIDs: map[string]uint32{}}
 	argv := append([]string{binary, "dev", "--no-demo", "--data-dir", dataDirectory}, flags...)
 	var err error
-	if local.supervisor, err = startProcess(argv, filepath.Join(dataDirectory, "dev.log")); err != nil {
+	if local.supervisor, err = startProcess(argv, filepath.Join(dataDirectory, "dev.log"), 0); err != nil {
 		return nil, err
 	}
 	err = waitUntil(func() error {
@@ -100,7 +101,7 @@ func (l *Local) StopNodes(nodes []Node, signal syscall.Signal) error {
 // StartNodes starts stopped nodes from their argv, and waits until all are healthy.
 func (l *Local) StartNodes(nodes []Node) error {
 	for _, node := range nodes {
-		command, err := startProcess(node.Argv, filepath.Join(l.dataDirectory, "logs", node.ID+".log"))
+		command, err := startProcess(node.Argv, filepath.Join(l.dataDirectory, "logs", node.ID+".log"), l.groupIDs[node.ID])
 		if err != nil {
 			return err
 		}
@@ -161,7 +162,8 @@ func (l *Local) CheckHealth(nodes []Node) error {
 	return nil
 }
 
-func startProcess(argv []string, logPath string) (*exec.Cmd, error) {
+// startProcess keeps the group ID of this process if groupID is 0.
+func startProcess(argv []string, logPath string, groupID uint32) (*exec.Cmd, error) {
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
@@ -169,6 +171,9 @@ func startProcess(argv []string, logPath string) (*exec.Cmd, error) {
 	defer logFile.Close()
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	if groupID != 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: groupID}}
+	}
 	return command, command.Start()
 }
 

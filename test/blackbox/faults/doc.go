@@ -1,8 +1,11 @@
 // Package faults injects a seeded sequence of faults into a local cluster.
 //
-// These are the scenarios of --faults. None includes a partition, a clock step or a power loss.
+// These are the scenarios of --faults. None includes a clock step or a power loss.
 //
 //   - kill- and pause- owner, backup, replica: SIGKILL for up to 20 s; SIGSTOP for 1 to 4, 10 or 30 s.
+//   - partition- owner, backup, replica, holders, region: These nodes reach only each other and the clients, for 1 to
+//     4, 10, 20 or 30 s. partition-link cuts only the link between two holders. They need root and nft, and are not
+//     in the default list.
 //   - wipe-holders, wipe-ended-holders: Both holders of a live stream, or of one that has ended, lose their disks 60 s
 //     apart.
 //   - roll-back: An owner restarts on a copy of its disk that is 15 s old.

@@ -36,17 +36,23 @@ type serverScenario func(*Injector, context.Context, []deployment.Node) error
 
 func listScenarios() map[string]scenario {
 	return map[string]scenario{
-		"kill-owner":     selectServers(ownerIndex, 1, (*Injector).killServer),
-		"kill-backup":    selectServers(backupIndex, 1, (*Injector).killServer),
-		"kill-replica":   selectServers(replicaIndex, 1, (*Injector).killServer),
-		"pause-owner":    selectServers(ownerIndex, 1, (*Injector).pauseServer),
-		"pause-backup":   selectServers(backupIndex, 1, (*Injector).pauseServer),
-		"pause-replica":  selectServers(replicaIndex, 1, (*Injector).pauseServer),
-		"drain":          selectServers(ownerIndex, 1, (*Injector).drainServer),
-		"terminate":      selectServers(replicaIndex, 1, (*Injector).terminateServer),
-		"roll-back":      selectServers(ownerIndex, 1, (*Injector).rollBackServer),
-		"wipe-holders":   selectServers(ownerIndex, 2, (*Injector).wipeServersInTurn),
-		"pause-and-kill": selectServers(ownerIndex, 2, (*Injector).pauseAndKillHolders),
+		"kill-owner":        selectServers(ownerIndex, 1, (*Injector).killServer),
+		"kill-backup":       selectServers(backupIndex, 1, (*Injector).killServer),
+		"kill-replica":      selectServers(replicaIndex, 1, (*Injector).killServer),
+		"pause-owner":       selectServers(ownerIndex, 1, (*Injector).pauseServer),
+		"pause-backup":      selectServers(backupIndex, 1, (*Injector).pauseServer),
+		"pause-replica":     selectServers(replicaIndex, 1, (*Injector).pauseServer),
+		"drain":             selectServers(ownerIndex, 1, (*Injector).drainServer),
+		"terminate":         selectServers(replicaIndex, 1, (*Injector).terminateServer),
+		"roll-back":         selectServers(ownerIndex, 1, (*Injector).rollBackServer),
+		"wipe-holders":      selectServers(ownerIndex, 2, (*Injector).wipeServersInTurn),
+		"pause-and-kill":    selectServers(ownerIndex, 2, (*Injector).pauseAndKillHolders),
+		"partition-owner":   selectServers(ownerIndex, 1, (*Injector).isolateNodes),
+		"partition-backup":  selectServers(backupIndex, 1, (*Injector).isolateNodes),
+		"partition-replica": selectServers(replicaIndex, 1, (*Injector).isolateNodes),
+		"partition-holders": selectServers(ownerIndex, 2, (*Injector).isolateNodes),
+		"partition-region":  selectServers(ownerIndex, 1, (*Injector).isolateRegion),
+		"partition-link":    selectServers(ownerIndex, 2, (*Injector).separateHolders),
 		"kill-etcd-and-owner": selectServers(ownerIndex, 1, func(i *Injector, ctx context.Context, owners []deployment.Node) error {
 			nodes := append(i.cluster.ListNodes(deployment.RoleMetadata), owners...)
 			return i.killNodes(ctx, "kill-etcd-and-owner", history.ScopeHolders, nodes, 20*time.Second)

@@ -170,10 +170,12 @@ type Replica struct {
 type History struct {
 	StartTime time.Time `json:"start_time"`
 	// MaxTimerDelay is the worst scheduling delay of the recording process.
-	MaxTimerDelay time.Duration `json:"max_timer_delay"`
-	Faults        []Fault       `json:"faults"`
-	Exchanges     []*Exchange   `json:"exchanges"`
-	PartEvents    []*PartEvent  `json:"part_events,omitempty"`
+	MaxTimerDelay time.Duration   `json:"max_timer_delay"`
+	Faults        []Fault         `json:"faults"`
+	Exchanges     []*Exchange     `json:"exchanges"`
+	PartEvents    []*PartEvent    `json:"part_events,omitempty"`
+	AccessEvents  []*AccessEvent  `json:"access_events,omitempty"`
+	IngressEvents []*IngressEvent `json:"ingress_events,omitempty"`
 	// ServerSlotCount is a server's capacity divided by the bitrate; 0 if it is unknown.
 	ServerSlotCount int `json:"server_slot_count,omitempty"`
 	// ControlStream, if set, has the encoder schedule of all other streams, and only fast viewers.

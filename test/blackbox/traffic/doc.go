@@ -33,6 +33,15 @@
 // s. The checks parts/* apply the promises for parts (docs/promises.md) to what their applications get, and to a fetch
 // of every part at the end. They do not check those viewers' freshness or admission.
 //
+// --ingress adds a stream over RTMP and one over SRT, and aims the faults at their servers too. ffmpeg sends H.264 whose
+// frames all differ, with AAC. It is killed every one to three minutes, and reconnects at a random ingress. Six Go
+// viewers watch each stream, and each segment that a listing of the window has is fetched twice.
+//
+// --access runs three streams at a time, in parts and two renditions, whose admin calls overlap the faults. Each becomes
+// private and public, and then gets a new key or is taken down. Until the end of the run, probes request its playback
+// routes, and the URLs in their responses, at random nodes: with a valid, an expired, a foreign or no signature.
+// Others upload with the revoked key.
+//
 // # Adversaries
 //
 // --adversaries adds these kinds of viewers to the raided stream:

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -35,6 +36,10 @@ type Options struct {
 	HasControlStream bool
 	// HasParts adds streams that are published and watched in parts.
 	HasParts bool
+	// HasAccessChanges adds streams that become private and public, lose their keys and are taken down.
+	HasAccessChanges bool
+	// HasIngress adds a stream over RTMP and one over SRT, from ffmpeg.
+	HasIngress bool
 	// Links is nil if no viewer's link can be limited.
 	Links *deployment.Links
 }
@@ -46,8 +51,13 @@ type Load struct {
 	streams []*stream
 	// partStreams have their own clients, whose outcomes are in parts.
 	partStreams []*stream
-	parts       partRecorder
-	nodeURLs    []string // Servers and directories.
+	parts       eventRecorder[history.PartEvent]
+	// ingressStreams are published from video.
+	ingressStreams []*stream
+	video          *sourceVideo
+	ingressEvents  eventRecorder[history.IngressEvent]
+	accessEvents   eventRecorder[history.AccessEvent]
+	nodeURLs       []string // Servers and directories.
 	// transport is shared by broadcasters and fetches; each viewer has its own.
 	transport *http.Transport
 	// clients joins the goroutines that end with the run, and requests those that complete one request.
@@ -86,13 +96,20 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 			}},
 		}
 	}
+	if options.HasIngress {
+		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}}
+		var err error
+		if load.video, err = encodeSourceVideo(ctx, options.Duration+time.Minute); err != nil {
+			return nil, err
+		}
+	}
 	if options.EntersAtServers {
 		if err := load.refreshEntryLists(ctx); err != nil {
 			return nil, err
 		}
 	}
 	suffix := "-" + strconv.FormatInt(time.Now().Unix(), 36)
-	for index, stream := range slices.Concat(load.streams, load.partStreams) {
+	for index, stream := range slices.Concat(load.streams, load.partStreams, load.ingressStreams) {
 		stream.name, stream.usesGoClient = stream.profile+suffix, (options.Seed+uint64(index))%2 == 1
 		stream.interceptions = make(chan *InterceptedUpload)
 		var err error
@@ -106,16 +123,16 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 // ListAllStreams returns the names of the streams.
 func (l *Load) ListAllStreams() []string { return l.listStreams(func(*stream) bool { return true }) }
 
-// ListContinuousStreams returns the names of the streams that broadcast for the whole run: only those with parts, if there are any.
+// ListContinuousStreams returns the names of the streams that broadcast for the whole run: only those with parts or an ingress, if there are any.
 func (l *Load) ListContinuousStreams() []string {
 	return l.listStreams(func(stream *stream) bool {
-		return stream.broadcastLength == 0 && l.options.HasParts == slices.Contains(l.partStreams, stream)
+		return stream.broadcastLength == 0 && (l.options.HasParts || l.options.HasIngress) != slices.Contains(l.streams, stream)
 	})
 }
 
 func (l *Load) listStreams(isSelected func(*stream) bool) []string {
 	var names []string
-	for _, stream := range slices.Concat(l.streams, l.partStreams) {
+	for _, stream := range slices.Concat(l.streams, l.partStreams, l.ingressStreams) {
 		if isSelected(stream) {
 			names = append(names, stream.name)
 		}
@@ -153,12 +170,22 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 	for _, stream := range l.partStreams {
 		l.startPartClients(loadContext, stream)
 	}
+	for _, stream := range l.ingressStreams {
+		l.startIngressClients(loadContext, stream)
+	}
+	if l.options.HasIngress {
+		defer os.Remove(l.video.path)
+	}
+	for index := 0; l.options.HasAccessChanges && index < restrictedStreamCount; index++ {
+		l.clients.Go(func() { l.runRestrictedStreams(loadContext, fmt.Sprint("restricted-", index)) })
+	}
 	record.MaxTimerDelay = measureTimerDelay(loadContext)
 	l.clients.Wait()
 	l.requests.Wait()
 	l.fetchWindows(ctx)
 	l.fetchParts(ctx)
 	record.Exchanges, record.PartEvents = l.listExchanges(), l.parts.events
+	record.AccessEvents, record.IngressEvents = l.accessEvents.events, l.ingressEvents.events
 	return record
 }
 

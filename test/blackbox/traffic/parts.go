@@ -27,18 +27,6 @@ const (
 	partViewerCount = 12
 )
 
-// partRecorder stores the events of the streams that are published in parts.
-type partRecorder struct {
-	mu     sync.Mutex
-	events []*history.PartEvent
-}
-
-func (r *partRecorder) addEvent(event history.PartEvent) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.events = append(r.events, &event)
-}
-
 // listPartDigests returns the digests of the complete parts at the start of body, and the remaining bytes.
 func listPartDigests(body []byte) (digests []string, rest []byte) {
 	for len(body) >= partHeaderBytes {

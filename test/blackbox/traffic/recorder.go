@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,18 @@ type recorder struct {
 type recordedExchange struct {
 	history.Exchange
 	previous *recordedExchange
+}
+
+// eventRecorder stores the events of one feature, which are far fewer than the exchanges.
+type eventRecorder[Event any] struct {
+	mu     sync.Mutex
+	events []*Event
+}
+
+func (r *eventRecorder[Event]) addEvent(event Event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.events = append(r.events, &event)
 }
 
 type request struct {

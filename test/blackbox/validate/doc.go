@@ -34,6 +34,12 @@
 //   - A first upload gets 201. An ended broadcast saves nothing, and an idle one ends: api/first-upload-as-retry,
 //     saved-after-end, idle-broadcast-live.
 //   - 6 s after a takedown, no node serves the stream, or answers 503 without a fault: takedown/served.
+//   - From 6 s after its confirmation, in any fault and after a restore, a private stream needs a valid signature and a
+//     takedown holds. A revoked key saves nothing: access/unsigned-served, takedown-served, revoked-key-saved.
+//   - Nothing else is refused, and each probed route has also been served: access/signed-refused, public-refused,
+//     call-unconfirmed, route-never-served.
+//   - An ingress saves each frame once and in order, and marks each loss. While one holder runs, it loses no frame and
+//     keeps its encoder: ingress/*.
 //   - A competing broadcast does not replace a running one: api/busy-stream-replaced.
 //   - The Go client returns what the cluster sent, and drops no delivery: client/*.
 //   - Freshness, order and admission for HLS, whose playlists only move forward: hls/*.

@@ -99,13 +99,20 @@ func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 		"no gap":             {"parts/unmarked-skip", func(f *partFixture) { f.abandonSegment(); f.receipts[30].Gap = "" }},
 		"no discontinuity":   {"parts/unmarked-skip", func(f *partFixture) { f.closeSegmentEarly(); f.receipts[30].Discontinuity = false }},
 	} {
-		f, failedChecks := newPartFixture(), map[string]bool{}
+		f := newPartFixture()
 		testCase.plantViolation(f)
-		for _, finding := range ValidateHistory(&f.History).Findings {
-			failedChecks[finding.Check] = true
-		}
-		if testCase.check == "" && len(failedChecks) > 0 || testCase.check != "" && !failedChecks[testCase.check] {
-			t.Errorf("%s: failed checks = %v, expected %q", name, slices.Sorted(maps.Keys(failedChecks)), testCase.check)
-		}
+		assertFailedCheck(t, name, &f.History, testCase.check)
+	}
+}
+
+// assertFailedCheck expects no finding if check is empty.
+func assertFailedCheck(t *testing.T, name string, record *history.History, check string) {
+	t.Helper()
+	failedChecks := map[string]bool{}
+	for _, finding := range ValidateHistory(record).Findings {
+		failedChecks[finding.Check] = true
+	}
+	if check == "" && len(failedChecks) > 0 || check != "" && !failedChecks[check] {
+		t.Errorf("%s: failed checks = %v, expected %q", name, slices.Sorted(maps.Keys(failedChecks)), check)
 	}
 }

@@ -56,6 +56,8 @@ func ValidateHistory(record *history.History) *Report {
 	v.validateIsolation()
 	v.validateTakedowns()
 	v.validateParts()
+	v.validateAccess()
+	v.validateIngress()
 	for _, calls := range v.groupByClient(history.KindPublishCall) {
 		v.validatePublishCalls(calls)
 		v.validateLossMarkers(calls)

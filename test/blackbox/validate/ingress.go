@@ -1,0 +1,111 @@
+package validate
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"bitlark.example/bitlark/test/blackbox/history"
+)
+
+const (
+	// unsavedTime is for how long an ingress holds a part that is not saved, before it closes the connection.
+	unsavedTime = 15 * time.Second
+	// openTailTime is the end of a killed encoder's input that may be in its buffers, or in a segment that is not yet whole.
+	openTailTime = 6 * time.Second
+)
+
+// validateIngress checks the streams that are published over RTMP or SRT, frame by frame.
+func (v *validator) validateIngress() {
+	slices.SortStableFunc(v.IngressEvents, func(a, b *history.IngressEvent) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
+	firstEvents, latestDeliveries := map[partID]*history.IngressEvent{}, map[string]*history.IngressEvent{}
+	frameNumbers := map[streamFrame]uint64{}
+	for _, e := range v.IngressEvents {
+		id := partID{stream: e.Stream, number: e.Number}
+		if e.Kind == history.KindMediaFetch {
+			v.validateMediaFetch(e, firstEvents[id])
+		}
+		if e.Kind == history.KindConnection || e.Status != http.StatusOK {
+			continue
+		}
+		if firstEvents[id] == nil {
+			firstEvents[id] = e
+			v.validateFrames(e, frameNumbers)
+		}
+		v.checkCondition(firstEvents[id].Digest == e.Digest, "ingress/conflict", &e.Exchange, "number %d has two digests", e.Number)
+		if e.Kind == history.KindMediaDelivery {
+			if previous := latestDeliveries[e.Client]; previous != nil {
+				v.validateMediaOrder(previous, e)
+			}
+			latestDeliveries[e.Client] = e
+		}
+	}
+	for _, e := range v.IngressEvents {
+		if e.Kind == history.KindConnection {
+			v.validateConnection(e, frameNumbers)
+		}
+	}
+}
+
+type streamFrame struct {
+	stream string
+	frame  int
+}
+
+// validateMediaFetch checks the fetch of a listed number. first is the earliest evidence of its content, or nil.
+func (v *validator) validateMediaFetch(e, first *history.IngressEvent) {
+	if first == nil || e.FinishedAt < first.FinishedAt+windowDuration {
+		isUnanswered := !e.HasStatus(http.StatusNotFound, http.StatusGone)
+		v.checkExcusable(e.HasStatus(http.StatusOK), isUnanswered && v.hasOutage(e.Stream, e.StartedAt, e.FinishedAt), "ingress/segment-lost", &e.Exchange,
+			"the window has listed number %d", e.Number)
+	}
+}
+
+// validateFrames checks that a segment has consecutive frames of the encoder, which no other segment has.
+func (v *validator) validateFrames(e *history.IngressEvent, frameNumbers map[streamFrame]uint64) {
+	for position, frame := range e.Frames {
+		v.checkCondition(frame != history.UnknownFrame && frame == e.Frames[0]+position, "ingress/wrong-frames", &e.Exchange, "number %d has the frames %v", e.Number, e.Frames)
+		key := streamFrame{e.Stream, frame}
+		v.checkCondition(frameNumbers[key] == 0, "ingress/frame-repeated", &e.Exchange, "frame %d is in numbers %d and %d", frame, frameNumbers[key], e.Number)
+		frameNumbers[key] = e.Number
+	}
+}
+
+func (v *validator) validateMediaOrder(previous, e *history.IngressEvent) {
+	v.checkCondition(e.Number > previous.Number, "ingress/out-of-order", &e.Exchange, "number %d follows %d", e.Number, previous.Number)
+	if len(previous.Frames) > 0 && len(e.Frames) > 0 {
+		last, first := previous.Frames[len(previous.Frames)-1], e.Frames[0]
+		v.checkCondition(first > last, "ingress/out-of-order", &e.Exchange, "frame %d follows frame %d", first, last)
+		v.checkCondition(first <= last+1 || e.Discontinuity, "ingress/unmarked-loss", &e.Exchange, "frame %d of number %d follows frame %d", first, e.Number, last)
+	}
+}
+
+// validateConnection checks that the ingress has kept the encoder, and that some segment has each of its frames.
+func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map[streamFrame]uint64) {
+	// Without etcd no broadcast starts, and the first frames wait for that.
+	isStarting := func(instant time.Duration) bool {
+		return instant < e.StartedAt+unsavedTime+openTailTime && v.hasFault(e.StartedAt, instant)
+	}
+	v.checkExcusable(e.Canceled, isStarting(e.FinishedAt) || v.mayStopSaves(e.Stream, e.FinishedAt-unsavedTime, e.FinishedAt), "ingress/disconnected", &e.Exchange, "a holder is running")
+	wasMissing := false
+	for position := 0; ; position++ {
+		sentAt := e.StartedAt + time.Duration(position)*history.FrameDuration
+		if sentAt > e.FinishedAt-openTailTime {
+			return
+		}
+		frame := int(e.Index) + position
+		isMissing := frameNumbers[streamFrame{e.Stream, frame}] == 0
+		isExcused := v.mayStopSaves(e.Stream, sentAt, sentAt+openTailTime) || !e.Canceled && sentAt > e.FinishedAt-unsavedTime-openTailTime ||
+			e.FinishedAt < sentAt+unsavedTime+openTailTime && isStarting(sentAt+openTailTime)
+		// Consecutive missing frames are one finding.
+		v.checkExcusable(!isMissing || wasMissing, isExcused, "ingress/frame-lost", &e.Exchange, "no segment has frame %d, which was sent at %v", frame, sentAt)
+		wasMissing = isMissing && !isExcused
+	}
+}
+
+// mayStopSaves reports whether a fault in [from, to] has stopped or cut off both holders of the stream, or one together with etcd.
+func (v *validator) mayStopSaves(stream string, from, to time.Duration) bool {
+	return v.hasOutage(stream, from, to) ||
+		slices.ContainsFunc(v.listFaults(from, to, history.ScopePartition), func(fault history.Fault) bool { return cutsOffHolders(fault, stream) })
+}
