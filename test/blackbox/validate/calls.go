@@ -39,10 +39,7 @@ func (v *validator) validatePublishCalls(calls []*history.Exchange) {
 		// Only a new broadcast depends on etcd.
 		isRunning := firstSuccess != nil && firstSuccess.FinishedAt < call.StartedAt
 		if !call.Canceled {
-			from := call.StartedAt
-			for _, fault := range v.listFaults(from, call.FinishedAt, history.ScopeTransparent) { // A failover waits for etcd.
-				from = min(from, fault.StartTime.Sub(v.StartTime))
-			}
+			from := v.findEtcdWaitStart(call.StartedAt, call.FinishedAt)
 			isExcused := v.hasUpstreamFault(call.Stream, "", from, call.FinishedAt) || !isRunning && v.hasFault(call.StartedAt, call.FinishedAt)
 			v.checkExcusable(call.Error == "", isExcused, "isolation/upload-dropped", call, "index %d, and no holder is failing", call.Index)
 		}

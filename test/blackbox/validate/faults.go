@@ -69,6 +69,15 @@ func (v *validator) hasUpstreamFault(stream, server string, from, to time.Durati
 	return slices.ContainsFunc(v.listServerFaults(from, to), func(fault history.Fault) bool { return isUpstream(fault, stream, server) })
 }
 
+// findEtcdWaitStart extends from to the start of each transparent fault in [from, to]. A failover waits for etcd, so a
+// holder's failure lasts as long as such a fault.
+func (v *validator) findEtcdWaitStart(from, to time.Duration) time.Duration {
+	for _, fault := range v.listFaults(from, to, history.ScopeTransparent) {
+		from = min(from, fault.StartTime.Sub(v.StartTime))
+	}
+	return from
+}
+
 func cutsOffHolders(fault history.Fault, stream string) bool {
 	placement, isKnown := fault.Snapshot[stream]
 	return !isKnown || slices.Contains(fault.Nodes, placement.Owner) && slices.Contains(fault.Nodes, placement.Backup)

@@ -106,6 +106,6 @@ func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map
 
 // mayStopSaves reports whether a fault in [from, to] has stopped or cut off both holders of the stream, or one together with etcd.
 func (v *validator) mayStopSaves(stream string, from, to time.Duration) bool {
-	return v.hasOutage(stream, from, to) ||
+	return v.hasOutage(stream, v.findEtcdWaitStart(from, to), to) ||
 		slices.ContainsFunc(v.listFaults(from, to, history.ScopePartition), func(fault history.Fault) bool { return cutsOffHolders(fault, stream) })
 }

@@ -33,7 +33,8 @@ func (v *validator) validateParts() {
 	for _, e := range v.PartEvents {
 		if e.Kind == history.KindPartSave {
 			p.saves[streamDigest{e.Stream, e.Digest}] = e
-			v.checkExcusable(e.Error == "" || e.Canceled, v.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt), "parts/upload-dropped", &e.Exchange, "part %d of index %d", e.Part, e.Index)
+			v.checkExcusable(e.Error == "" || e.Canceled, v.hasUpstreamFault(e.Stream, "", v.findEtcdWaitStart(e.StartedAt, e.FinishedAt), e.FinishedAt),
+				"parts/upload-dropped", &e.Exchange, "part %d of index %d", e.Part, e.Index)
 		}
 	}
 	p.validateContent()
@@ -83,7 +84,7 @@ func (p partValidator) validateRenditions() {
 		firstSaves[id] = cmp.Or(firstSaves[id], e)
 		p.checkCondition(firstSaves[id].Index == e.Index, "renditions/unaligned", &e.Exchange,
 			"number %d is index %d of %s and index %d of %s", e.Number, e.Index, e.Rendition, firstSaves[id].Index, firstSaves[id].Rendition)
-		p.checkExcusable(e.FinishedAt-e.StartedAt <= maxRenditionSaveTime, p.hasUpstreamFault(e.Stream, "", e.StartedAt, e.FinishedAt), "renditions/save-delayed",
+		p.checkExcusable(e.FinishedAt-e.StartedAt <= maxRenditionSaveTime, p.hasUpstreamFault(e.Stream, "", p.findEtcdWaitStart(e.StartedAt, e.FinishedAt), e.FinishedAt), "renditions/save-delayed",
 			&e.Exchange, "part %d of index %d of %s took %v", e.Part, e.Index, e.Rendition, e.FinishedAt-e.StartedAt)
 	}
 }

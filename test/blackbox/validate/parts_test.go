@@ -74,10 +74,17 @@ func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 		check          string
 		plantViolation func(f *partFixture)
 	}{
-		"none":                 {"", func(*partFixture) {}},
-		"abandoned segment":    {"", (*partFixture).abandonSegment},
-		"segment closed early": {"", (*partFixture).closeSegmentEarly},
-		"drop without a fault": {"parts/upload-dropped", func(f *partFixture) { f.abandonSegment(); f.Faults = nil }},
+		"none":                   {"", func(*partFixture) {}},
+		"abandoned segment":      {"", (*partFixture).abandonSegment},
+		"segment closed early":   {"", (*partFixture).closeSegmentEarly},
+		"drop without a fault":   {"parts/upload-dropped", func(f *partFixture) { f.abandonSegment(); f.Faults = nil }},
+		"drop in an etcd outage": {"parts/upload-dropped", func(f *partFixture) { f.abandonSegment(); f.Faults[0].Scope = history.ScopeTransparent }},
+		"failover that waits for etcd": {"", func(f *partFixture) {
+			f.abandonSegment()
+			f.Faults = nil
+			f.addFault(history.ScopeCluster, "server-1", -30, -25)
+			f.addFault(history.ScopeTransparent, "metadata-0", -25, 5)
+		}},
 		"delivered before it was durable": {"parts/lost", func(f *partFixture) {
 			f.abandonSegment()
 			f.saves[20].Number, f.partFetches[20].Status, f.partFetches[20].Digest = 0, 410, ""
