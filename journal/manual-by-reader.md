@@ -24,6 +24,6 @@ Eleven design pages became four, since each of the small ones summarized one pac
 
 ## Costs and wrong guesses
 
-- About 20 KB moved to package comments instead of disappearing. The release archive has no source, so those links lead nowhere in it.
+- About 18 KB moved to package comments instead of disappearing. The release archive has no source, so those links lead nowhere in it.
 - The first draft cut the numbers of the credit and of a late repair. That made promise 5 less exact, so they are back.
 - It also said that every listed player survives a move and a failover. Shaka Player and video.js are tested only for a crash.

@@ -1,6 +1,22 @@
 //go:build unix
 
 // Command blackbox checks a Bitlark cluster's promises from outside. See docs/lab/verification.md.
+//
+// To check a running cluster, describe it in the format of the cluster.json that bitlark dev writes: admin_token, any
+// ca_file, and the id, role, region and url of each server and directory node.
+//
+//	blackbox contract --cluster cluster.json    # fixed valid and invalid requests; plain HTTP
+//	blackbox record --cluster cluster.json --start-at UNIX_TIME --duration 9m --output history.json
+//	blackbox validate --history history.json --faults faults.json
+//
+// Inject the faults by other means during record, and list them in faults.json by the recording host's clock.
+// history.Fault has the fields, and history.Scope the kinds of fault.
+//
+//	[{"name": "power loss", "scope": "server", "nodes": ["server-a"],
+//	  "start_time": "2030-01-01T12:00:20Z", "end_time": "2030-01-01T12:00:28Z"}]
+//
+// For a release without HTTPS in bitlark dev or without entry lists, give local the flags --tls=false
+// --enter-at-servers=false.
 package main
 
 import (

@@ -1,6 +1,12 @@
 // Package realnet builds test networks from Linux network namespaces, for measurements on real
 // TCP. It needs root, and the commands ip, tc and nsenter. Its namespaces have no link to the
 // host's network, and disappear with the last process that uses them.
+//
+// The kernel shapes each server's link with tbf, and a forwarder in user space adds the client's round trip, rate,
+// queue and loss. A result with more than a few percent of late packets is not valid. This command compares CUBIC and
+// BBR on lossy, slow, shallow, shared and long links:
+//
+//	go test ./internal/lab/realnet -run - -bench CongestionControl -benchtime 1x -timeout 1h
 package realnet
 
 import (
