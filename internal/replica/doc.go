@@ -1,4 +1,4 @@
-// Package replica copies live streams between servers and proves that each copy is fresh. docs/design/replication.md
+// Package replica copies live streams between servers and proves that each copy is fresh. docs/design/delivery.md
 // has the overview.
 //
 // Each rendition has its own replicas, subscriptions and proofs, under a replica key: STREAM for the default
@@ -54,6 +54,9 @@
 // replaces an abandoned segment.
 //
 // # Gateways
+//
+// Each server has two gateways in every other region, and keeps those connections warm. So the first copy into a region
+// takes one round trip instead of up to eight.
 //
 // A server's gateways follow from a rendezvous hash of the roster (placement.ListGateways).
 //

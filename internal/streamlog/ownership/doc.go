@@ -81,6 +81,10 @@
 // A reader selects a rendition by name. A broadcast that lacks the name gives its default, so every name has every
 // number. A number expires with its last section, and a read reads whole entries.
 //
+// A stall of all uploads, or a takeover, restarts the timeout after which a missing section becomes a gap. The reserved
+// limit is at most 100,000 positions ahead. With parts or renditions it is 2 million, from the first segment that
+// closes 10 s after the epoch's start.
+//
 // # Takeover
 //
 // Either holder can start the next epoch. timing.go has the timeouts.
@@ -92,6 +96,19 @@
 //
 // The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces an unresponsive partner only
 // after that partner's 10 s lease. After a failed write, it refuses streams for 5 to 60 s.
+//
+// An outage of etcd between the seal and the swap stops the stream until that outage ends. These events start an epoch:
+//
+//   - failover: The partner is silent for 1 to 3 s (0.3 s after its connection closes), has restarted, or leaves a save
+//     unanswered for 10 s. At most once a minute, also if saves are 3 s behind real time, or the owner leaves forwarded
+//     uploads unanswered for 4.5 s.
+//   - handover: A drain, a failed write, disk I/O of 5 s, lag from the owner's disk, or an owner that needs a new epoch
+//     and has not reached etcd for 7 s.
+//   - broadcast: A broadcast starts, is deleted, gets its EXT-X-ENDLIST, or has not uploaded for 90 s. A failure that
+//     may have blocked uploads postpones that timeout.
+//   - rebalance: The backup can leave the owner's failure domain or region, or a voter has voted for a forced failover
+//     that did not happen.
+//   - retire: The last segment of an ended broadcast has expired.
 //
 // # Voters
 //
@@ -105,6 +122,7 @@
 //     none.
 //   - Single voter: Permits no forced failover over unresponsive holders. New processes of both holders need its vote, and its
 //     refusal makes a holder seal the epoch.
+//   - Removed voters: Each counts as a vote for a forced failover.
 //   - Restarted voters: Vote only for a forced failover. One such vote is discounted, as it may be a duplicate's.
 //   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A forced failover needs both
 //     sets until the backup knows the new one.
@@ -123,6 +141,10 @@
 //   - A fetch of an unreported number gets 503, and then 410.
 //   - A join gets 503 until a new broadcast has a whole segment. Once the range is resolved it is served, or gets 404
 //     if the range has expired.
+//
+// Before it writes a whole segment, the owner sends its number and digest to four observers in different regions, which
+// keep them in memory for 630 s (assignment.go). That is the last assigned upload. Parts and renditions have no
+// observers.
 //
 // # Freshness proofs
 //
