@@ -23,8 +23,8 @@ import (
 // poll is a Session of api.RouteLive, in which the server chooses the segment.
 type poll struct {
 	Session
-	// viewerProgress is a copy of the slot's.
-	viewerProgress
+	// progress is a copy of the slot's.
+	progress   viewerProgress
 	report     api.TransferReport
 	requestURL *url.URL
 	requestKey uint64
@@ -40,15 +40,11 @@ type poll struct {
 	skipsHold bool
 	// hasFetched is true once findSuccessor has asked another server.
 	hasFetched bool
-	// body is the chosen segment, or nil for a 204.
+	// body is the chosen segment. It and choice outlast the decision, because the kernel measures the transfer later.
 	body   *segment.Segment
 	choice selection.Choice
 	// needsMeasurement is true if choice assumes an adequate link despite the times of small bodies.
 	needsMeasurement bool
-	// isOversized is true if body exceeds slot.getMaxLiveBytes.
-	isOversized bool
-	// refuseAt is the result of computeRefusalTime, if the viewer lacks a segment.
-	refuseAt time.Time
 	// missingNumber is the newest number if that is a gap, and otherwise 0.
 	missingNumber uint64
 	streamed      streamedBody
@@ -144,30 +140,41 @@ func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait e
 	if p.streamed.hasBegun {
 		return p.streamParts(ctx, writer), nil
 	}
-	for header := writer.Header(); ; p.grantedBytes = 0 {
-		if wait, err = p.chooseNext(ctx, writer); wait.Changed != nil {
-			return wait, nil
+	header := writer.Header()
+	for {
+		decided, err := p.chooseNext(ctx, writer)
+		if decided.action == actionWait {
+			return decided.wait, nil
 		}
-		if notice := p.GetRaidNotice(); notice.SetHeaders(header, err != nil && p.audience.replica.GetSnapshot().Ended) {
-			p.slot.applyUpdate(func(notified *slot) { notified.dueRaid = notice })
-		}
+		p.announceRaid(header, err != nil)
 		if err != nil {
 			return wait, err
 		}
-		if p.service.setLiveHeaders(header); p.body == nil {
+		p.service.setLiveHeaders(header)
+		switch decided.action {
+		case actionNoContent:
 			p.writeNoContent(writer)
 			return wait, nil
-		} else if p.streamed.number != 0 {
+		case actionStreamParts:
 			return p.streamParts(ctx, writer), nil
 		}
-		err = p.sendBody(ctx, writer)
-		if errors.Is(err, egress.ErrNoProcessor) {
+		switch err := p.sendBody(ctx, writer, &decided); {
+		case errors.Is(err, egress.ErrNoProcessor):
 			clear(header)
 			return wait, p.shedViewer()
-		} else if !errors.Is(err, egress.ErrExpired) {
+		case !errors.Is(err, egress.ErrExpired):
 			return wait, nil // The response has begun.
 		}
 		clear(header)
+		p.grantedBytes = 0
+	}
+}
+
+// announceRaid sets the headers of the viewer's raid, and records it in the slot once its countdown has ended.
+func (p *poll) announceRaid(header http.Header, isFailure bool) {
+	notice := p.GetRaidNotice()
+	if isDue := notice.SetHeaders(header, isFailure && p.audience.replica.GetSnapshot().Ended); isDue {
+		p.slot.applyUpdate(func(notified *slot) { notified.dueRaid = notice })
 	}
 }
 
@@ -182,10 +189,10 @@ func (s *Service) setLiveHeaders(header http.Header) {
 	header["Cache-Control"] = s.noStoreValue
 }
 
-func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
+func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, decided *decision) error {
 	header := writer.Header()
 	transfer := egress.Transfer{
-		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHeaderDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: p.refuseAt,
+		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHeaderDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: decided.refuseAt,
 	}
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)
@@ -198,7 +205,7 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 	if hasGap || p.isResume() || p.skipsHold { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
-	if p.isOversized { // If it expires after its headers, the connection ends, and the viewer asks again.
+	if decided.isOversized { // If it expires after its headers, the connection ends, and the viewer asks again.
 		transfer.Class, transfer.FlushAt = egress.ClassCatchUp, p.receivedAt
 		transfer.Deadline = timing.GetLater(p.choice.LatestStart, time.Now().Add(egress.MaxTimeoutDelay))
 	}
@@ -228,7 +235,8 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter) error {
 func (p *poll) commitResponse(header http.Header, sent *segment.Info) {
 	next := p.SessionRequest
 	next.Rendition = p.getSelector()
-	if next.Token, next.Hops = p.SignToken(), 0; sent != nil {
+	next.Token, next.Hops = p.SignToken(), 0
+	if sent != nil {
 		next.after, next.afterRendition = sent.Number, sent.GetRenditionName()
 		p.recordFirstNumber(sent)
 	}
@@ -240,6 +248,23 @@ func (p *poll) commitResponse(header http.Header, sent *segment.Info) {
 	header["Link"] = p.linkValue[:]
 	p.setStandbyHeader(header)
 	p.setRenditionHeaders(header, sent != nil)
+}
+
+// setRenditionHeaders lists the broadcast's renditions. api.SetSegmentHeaders names that of a body.
+func (p *poll) setRenditionHeaders(header http.Header, hasBody bool) {
+	renditions := p.audience.replica.GetSnapshot().Location.Renditions
+	if renditions.IsZero() {
+		return
+	}
+	header[api.HeaderRenditions] = []string{renditions.String()}
+	if hasBody {
+		return
+	}
+	renditionIndex, _ := renditions.FindIndex(p.getSelector())
+	header[api.HeaderRendition] = []string{renditions.GetRendition(renditionIndex).Name}
+	if p.missingNumber != 0 {
+		header[api.HeaderMissing] = []string{strconv.FormatUint(p.missingNumber, 10)}
+	}
 }
 
 // startDeadline tells the client and the connection when the body, which starts by startAt, must end.

@@ -53,7 +53,7 @@ func (p *poll) mayStream(proven provenSnapshot, switchAt time.Time) bool {
 	case p.parts.offset == 0 && p.service.options.IsSaturated(): // A whole segment costs less CPU time.
 		return false
 	}
-	return p.estimate.Size == 0 || p.estimate.PredictTransferTime(len(newest.Body)) < newest.Duration
+	return p.progress.estimate.Size == 0 || p.progress.estimate.PredictTransferTime(len(newest.Body)) < newest.Duration
 }
 
 // chooseParts reports whether the response is a streamed one, and then claims its segment. It requires mayStream.
@@ -62,7 +62,7 @@ func (p *poll) chooseParts(proven provenSnapshot) bool {
 	if whole := findSegment(proven.Snapshot, start.number); whole != nil {
 		// Without an offset, or near its deadline, the segment is an ordinary body.
 		if availableBytes = len(whole.Body) - start.offset; start.offset == 0 || availableBytes < 0 || availableBytes > p.getMaxLiveBytes() ||
-			time.Since(whole.SavedAt)+p.estimate.PredictTransferTime(availableBytes) > timeouts.OwedAge-timeouts.PathAllowance {
+			time.Since(whole.SavedAt)+p.progress.estimate.PredictTransferTime(availableBytes) > timeouts.OwedAge-timeouts.PathAllowance {
 			return false
 		}
 	} else if proven.Ended || proven.Open.GetNumber() != start.number || proven.Open.Size <= start.offset {
@@ -88,21 +88,21 @@ func (p *poll) awaitsParts(proven provenSnapshot) bool {
 
 // getHeaderDeadline returns when the response must have begun. After a streamed one, the viewer soon suspects an unresponsive server.
 func (p *poll) getHeaderDeadline() time.Time {
-	if p.parts.mayEndEarly && p.followsStreamed {
+	if p.parts.mayEndEarly && p.progress.followsStreamed {
 		return p.receivedAt.Add(timeouts.PartHoldTime)
 	}
 	return p.getHoldDeadline()
 }
 
-// waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by unresponsiveUntil. isLate is true if
+// waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by responseDeadline. isLate is true if
 // neither spare capacity nor the viewer's reserved rate has covered size bytes by then.
-func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, unresponsiveUntil time.Time) (maySend, isLate bool) {
+func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, responseDeadline time.Time) (maySend, isLate bool) {
 	var readyAt time.Time
 	p.slot.applyUpdate(func(served *slot) { readyAt = served.allowance.GetReadyTime() })
-	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(unresponsiveUntil, time.Now())) {
+	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(responseDeadline, time.Now())) {
 		return p.waitForCapacity(ctx, size, rateBps, limit), false
 	}
-	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, unresponsiveUntil) != nil {
+	if p.service.options.Scheduler.AcquireGrant(ctx, egress.ClassCatchUp, size, responseDeadline) != nil {
 		return false, true
 	}
 	p.grantedBytes = size
@@ -151,11 +151,11 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 		if len(pending) > p.getMaxLiveBytes() {
 			return p.endEarly(writer)
 		}
-		unresponsiveUntil := p.getHeaderDeadline()
+		responseDeadline := p.getHeaderDeadline()
 		if body.hasBegun {
-			unresponsiveUntil = body.writtenAt.Add(timeouts.PartHoldTime)
+			responseDeadline = body.writtenAt.Add(timeouts.PartHoldTime)
 		}
-		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), unresponsiveUntil); isLate {
+		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), responseDeadline); isLate {
 			return p.endEarly(writer)
 		} else if !maySend {
 			p.grantedBytes = 0
@@ -182,7 +182,7 @@ func (p *poll) computeStreamingEnd(currentAt time.Time) time.Time {
 	if !p.parts.mayEndEarly {
 		return endAt
 	}
-	if notice := p.GetRaidNotice(); notice.To != "" && notice != p.dueRaid {
+	if notice := p.GetRaidNotice(); notice.To != "" && notice != p.progress.dueRaid {
 		endAt = timing.GetEarlier(endAt, notice.SwitchAt.Add(-timeouts.PathAllowance))
 	}
 	return timing.GetEarlier(endAt, p.receivedAt.Add(timeouts.MaxStreamingTime))

@@ -22,14 +22,15 @@ func (p *poll) loadProgress() error {
 	case progress.history.GetHighestNumber() == 0 && progress.estimate.Size == 0 && !progress.isRefused && p.after > 0:
 		progress.estimate = selection.Estimate{Time: p.claims.TransferTime, Size: p.claims.TransferBytes}
 	}
-	p.viewerProgress, p.slot.lostKeys, p.slot.followsStreamed = p.slot.viewerProgress, nil, false
+	p.progress = p.slot.viewerProgress
+	p.slot.lostKeys, p.slot.followsStreamed = nil, false // Both concern only the next request.
 	p.slot.mu.Unlock()
-	p.claims.TransferTime, p.claims.TransferBytes = p.estimate.Time, p.estimate.Size
-	p.isFirst = p.after == 0 || p.Token == "" || p.isRefused || p.skipsBacklog
+	p.claims.TransferTime, p.claims.TransferBytes = p.progress.estimate.Time, p.progress.estimate.Size
+	p.isFirst = p.after == 0 || p.Token == "" || p.progress.isRefused || p.skipsBacklog
 	newest := p.audience.replica.GetSnapshot().GetNewest()
-	hasLostBody := newest != nil && p.after < p.history.GetHighestNumber() && !(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.streamedUntil) && !p.isRefused && !p.isSwitch() && !p.hasLoweredRendition
+	hasLostBody := newest != nil && p.after < p.progress.history.GetHighestNumber() && !(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.progress.streamedUntil) && !p.progress.isRefused && !p.isSwitch() && !p.hasLoweredRendition
 	// A part of a body can arrive in one burst, so its measurement does not outweigh the previous one.
-	if hasLostBody && (!previous.HasHeadroom(describeSegment(newest)) || !p.estimate.HasHeadroom(describeSegment(newest))) {
+	if hasLostBody && (!previous.HasHeadroom(describeSegment(newest)) || !p.progress.estimate.HasHeadroom(describeSegment(newest))) {
 		return p.refuseSlowLink(newest)
 	}
 	return nil
@@ -46,7 +47,7 @@ func (p *poll) refuseSlowLink(newest *segment.Segment) error {
 		p.CommitSlot()
 	}
 	p.slot.applyUpdate((*slot).discardEstimate)
-	transferTime := p.estimate.PredictTransferTime(len(newest.Body))
+	transferTime := p.progress.estimate.PredictTransferTime(len(newest.Body))
 	problem := p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline", newest.Number, transferTime.Round(time.Millisecond))
 	if transferTime > timeouts.BodyDeadline {
 		return problem.WithRetryAfter(timeouts.SlowLinkRetryDelay)
@@ -62,13 +63,13 @@ func (p *poll) newSlowLinkProblem(format string, arguments ...any) *api.Problem 
 // RecordTransfer implements httpserver.BodyObserver, for a client that reports no measurement.
 func (p *poll) RecordTransfer(receivedBytes int, transferTime time.Duration, isIncomplete bool) {
 	// A time beyond every deadline includes a pause of this process.
-	if transferTime > timeouts.FreshnessBound || !p.acceptsMeasurement(p.estimate) {
+	if transferTime > timeouts.FreshnessBound || !p.acceptsMeasurement(p.progress.estimate) {
 		return
 	}
 	lost := lostBodies{}
 	p.slot.mu.Lock()
-	isAnnounced := p.slot.lostKeys != nil // maintainSlots repeats the notice.
-	p.slot.retireEstimate(p.estimate)     // One body may be measured several times.
+	isAnnounced := p.slot.lostKeys != nil      // maintainSlots repeats the notice.
+	p.slot.retireEstimate(p.progress.estimate) // One body may be measured several times.
 	p.slot.estimate, p.slot.lostKeys = selection.Estimate{Time: transferTime, Size: max(receivedBytes, 1)}, nil
 	if isIncomplete && !p.slot.estimate.HasHeadroom(describeSegment(p.body)) {
 		// The client may or may not take the token of the incomplete response.
