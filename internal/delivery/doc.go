@@ -38,11 +38,21 @@
 //
 // # Stale replicas
 //
-// From a proof age of 4.5 s, or of 2.75 s in an isolated region, a viewer is redirected or refused. It is refused if
-// the directory does not answer within 0.4 s (0.2 s after the whole wait for a replica), if it has resumed here and
-// already waited 0.5 s, if another stale replica has sent it here, or if the server lacks CPU time. It keeps its slot
-// until another server has answered it, so a full server or a directory node that it is redirected to also answers
-// stale-replica, and no server sends it back.
+// From a proof age of 4.5 s, or of 2.75 s in a region that the directory calls isolated, a viewer is redirected or
+// refused, unless the next section applies. It is refused if the directory does not answer within 0.4 s (0.2 s after
+// the whole wait for a replica), if it has resumed here and already waited 0.5 s, if another stale replica has sent it
+// here, or if the server lacks CPU time. It keeps its slot until another server has answered it, so a full server or a
+// directory node that it is redirected to also answers stale-replica, and no server sends it back.
+//
+// # Partitions
+//
+// A server is partitioned if its directory nodes say that its reports have stopped, or if neither they nor any other
+// server has sent a message for 1.25 s and no replica has a newer proof. Its region is partitioned if the directory
+// nodes have no summary of the last second from two or more other regions, and the server hears none of their servers.
+// A saturated server concludes neither.
+//
+// A partitioned server waits for no proof, replica or lookup. From a proof age of 2.5 s it redirects each viewer to its
+// first standby outside the partition, and new viewers to servers at random, which treat them as an entry server does.
 //
 // # Parts
 //

@@ -21,7 +21,12 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
 		return causeFull
 	}
-	if s.Hops == 0 && (!options.Hub.HasReplica(s.resolveKey()) || s.kind == placement.ViewerNew && service.isInReserve()) {
+	hasReplica := options.Hub.HasReplica(s.resolveKey())
+	if !hasReplica && s.Hops < api.MaxHops && service.isPartitioned() {
+		return causeStale
+	}
+	// A server that is cut off chooses its target without a lookup, so that is an entry server too.
+	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry && (!hasReplica || s.kind == placement.ViewerNew && service.isInReserve()) {
 		if target := s.routeEntry(ctx); target.ID != "" {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}

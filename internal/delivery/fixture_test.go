@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -56,6 +57,10 @@ type fixture struct {
 	// isWindowSilent makes ReadSegment block, and isRouterSilent RouteViewer.
 	isWindowSilent, isRouterSilent atomic.Bool
 	isIsolated                     atomic.Bool
+	// contact is a placement.Contact.
+	contact atomic.Uint32
+	// isServerACutOff drops all messages between a and other servers.
+	isServerACutOff atomic.Bool
 	// hasWaitingViewers is set by a refusal at the hop limit.
 	hasWaitingViewers atomic.Bool
 	// transferReport is sent with each request, unless it is nil.
@@ -83,15 +88,17 @@ func newFixture(t *testing.T, capacityBps int64, maxSlotsPerAddress int) *fixtur
 	return newFixtureWithCPUQueues(t, capacityBps, maxSlotsPerAddress, nil)
 }
 
-func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress int, cpuQueues map[cluster.NodeID]*cpu.Queue) *fixture {
+func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress int, cpuQueues map[cluster.NodeID]*cpu.Queue, members ...cluster.Member) *fixture {
 	f := &fixture{t: t, servers: map[cluster.NodeID]*testServer{}, streams: map[string]*testBroadcast{}}
-	var members []cluster.Member
 	for _, id := range []cluster.NodeID{"a", "b", "c"} {
 		members = append(members, cluster.Member{
 			ID: id, Role: cluster.RoleServer, Region: "east", PublicURL: "http://" + string(id), CapacityBps: capacityBps, Live: true,
 		})
 	}
 	fabric, logger := peertest.NewFabric(members...), slog.New(slog.DiscardHandler)
+	fabric.WrapConn = func(from, to cluster.NodeID, connection net.Conn) net.Conn {
+		return cuttableConn{connection, func() bool { return f.isServerACutOff.Load() && (from == "a" || to == "a") }}
+	}
 	signer, err := token.NewSigner([][]byte{[]byte("secret")})
 	if err != nil {
 		t.Fatal(err)
@@ -174,6 +181,8 @@ func (f *fixture) takeRoutes() (routes []placement.RouteRequest) {
 }
 
 func (f *fixture) IsIsolated() bool { return f.isIsolated.Load() }
+
+func (f *fixture) GetContact() placement.Contact { return placement.Contact(f.contact.Load()) }
 
 func (f *fixture) HasWaitingViewers(string) bool { return f.hasWaitingViewers.Load() }
 

@@ -50,16 +50,20 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		if source.GetKey() != proven.Location.GetReplicaKey() && !s.IsPlayer && !s.isReservation { // It gets no further proof.
 			return proven, nil
 		}
-		releaseAt := proven.currentAt.Add(s.getReleaseAge(time.Since(proven.currentAt)))
+		now := time.Now()
+		releaseAt := proven.currentAt.Add(s.getReleaseAge(now.Sub(proven.currentAt)))
 		if proven.expiresAt = releaseAt; isFirstBody {
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
 		}
 		changed := s.checkNewestSegment(proven, isFirstBody)
-		if time.Until(proven.expiresAt) > 0 && (len(proven.Segments) > 0 || proven.Ended) {
+		if now.Before(proven.expiresAt) && (len(proven.Segments) > 0 || proven.Ended) {
 			if changed == nil {
 				var err error
 				proven.Snapshot, err = s.selectRendition(ctx, proven.Snapshot)
 				return proven, err
+			}
+			if isFirstBody && s.service.isPartitioned() {
+				return provenSnapshot{}, causeStale
 			}
 			if err := s.waitForChange(ctx, changed, s.getReplicaDeadline()); err != nil {
 				return provenSnapshot{}, err
@@ -71,7 +75,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		renewalDeadline := timing.GetEarlier(s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime), deadline.Add(timeouts.PathAllowance))
 		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
-		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() {
+		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() || s.service.isPartitioned() {
 			deadline = timing.GetEarlier(deadline, releaseAt)
 		}
 		if err := s.waitForChange(ctx, proven.Changed, timing.GetLater(deadline, renewalDeadline)); err != nil {
@@ -139,10 +143,13 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, de
 	return err
 }
 
-// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at
-// proofAge. An isolated region spreads its viewers evenly from MinEvacuationAge to MaxProofAge,
-// so that their reconnections do not overload the other regions.
+// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A server
+// that is cut off waits for no proof. An isolated region that cannot be sure of that, as beside a single other one,
+// spreads its viewers evenly from MinEvacuationAge to MaxProofAge.
 func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
+	if s.service.isPartitioned() {
+		return timeouts.MaxFirstProofAge
+	}
 	evacuationAge := timeouts.MinEvacuationAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-timeouts.MinEvacuationAge))
 	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
 		return evacuationAge

@@ -69,6 +69,9 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if !isCause {
 		return err
 	}
+	if redirect := s.leavePartition(reason); redirect != nil {
+		return redirect
+	}
 	service, request := s.service, s.newRouteRequest()
 	request.ExcludedServer = service.options.Self.ID
 	isSaturated := service.options.IsSaturated()
@@ -92,6 +95,11 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	}
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
+	}
+	if mayRedirect && reason == causeStale && err != nil { // The partition has begun during the lookup.
+		if redirect := s.leavePartition(reason); redirect != nil {
+			return redirect
+		}
 	}
 	refusal := s.newRefusal(reason)
 	// After no-capacity a viewer stays here, so only a directory node's answer justifies it. A saturated server may

@@ -35,6 +35,8 @@ type Router interface {
 	ConfirmOffline(ctx context.Context, request placement.RouteRequest) bool
 	// IsIsolated reports whether the server's region is partitioned from all others.
 	IsIsolated() bool
+	// GetContact returns what the heartbeats of the directory nodes show.
+	GetContact() placement.Contact
 	// GetStandbyShares returns where the viewers of the server's region should resume if it fails, or nil.
 	GetStandbyShares() *placement.StandbyShares
 	// HasWaitingViewers reports whether displaced viewers of region are waiting for capacity anywhere.
@@ -88,7 +90,9 @@ type Service struct {
 	// lostRequests maps a key of lostBodies to the *token.Claims of its slot.
 	lostRequests sync.Map
 	arbiter      arbiter
-	metrics      *metrics
+	// wasPartitioned belongs to updatePartition.
+	wasPartitioned bool
+	metrics        *metrics
 	// noStoreValue and serverValue are read-only header values that all responses share.
 	noStoreValue, serverValue []string
 }
@@ -127,6 +131,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() error {
 		for round := uint64(0); timing.WaitForTick(ctx, maintenanceInterval); round++ {
 			s.maintainSlots(time.Now(), round)
+			s.updatePartition()
 		}
 		return nil
 	})

@@ -29,6 +29,7 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	if !h.decodeHeader(from, header, batch) {
 		return
 	}
+	h.recordPeerMessage(from)
 	h.getLink(from).recordBatch(batch, now)
 	for _, control := range batch.Controls {
 		h.handleControl(from, control, batch, now)

@@ -82,6 +82,7 @@ type Hub struct {
 	takedowns     sync.Map // Stream name to *replicapb.Takedown.
 	copyBps       atomic.Int64
 	warmer        gatewayWarmer
+	silence       peerSilence
 
 	probeLimiter *rate.Limiter
 
@@ -133,13 +134,16 @@ func (h *Hub) runTicks(ctx context.Context) {
 			h.handleResume(total - suspendedTotal)
 			suspendedTotal = total
 		}
+		var newestProofAt time.Time
 		h.visitReplicas(func(r *Replica) {
+			newestProofAt = timing.GetLater(newestProofAt, r.GetCurrentAt())
 			if wasPaused {
 				// The messages of the source are still in the socket, so its silence proves nothing.
 				r.upstream.heardAt, r.upstream.progressAt = now, now
 			}
 			r.handleTick(now)
 		})
+		h.silence.recordTick(!newestProofAt.IsZero() && now.Sub(newestProofAt) > silenceTimeout)
 		h.warmGateways(now)
 	}
 }

@@ -158,12 +158,15 @@ func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState, standby
 	case state == nodeKilled:
 		poll.reportFailure(v.region, at+getClientRoundTrip(v.region, lost.region)/2)
 	case state == nodeIsolated && len(standbys) > 0:
-		// The server answers polls until it gives up the viewer. A standby stands in for its lookup.
+		// The server answers polls until it redirects the viewer to a standby. Its last proof is taken as new.
 		target := standbys[0]
 		if target.state == nodeIsolated {
 			target = cmp.Or(findFarStandby(standbys, lost.region), target)
 		}
-		releaseAge := timeouts.MinEvacuationAge + v.region.drawDuration(timeouts.MaxProofAge-timeouts.MinEvacuationAge)
+		releaseAge := timeouts.MaxFirstProofAge
+		if target.region != lost.region && len(v.region.simulation.regions) == 2 {
+			releaseAge = timeouts.MinEvacuationAge + v.region.drawDuration(timeouts.MaxProofAge-timeouts.MinEvacuationAge)
+		}
 		poll.reportRedirect(v.region, at+releaseAge, target, 0)
 	default:
 		v.advanceJoin(at)

@@ -12,6 +12,7 @@ var errPartitioned = errors.New("the cluster has running servers, and this direc
 
 // recordReachability runs in each placement.PlanInterval, so the node's own pause adds no time.
 func (s *Service) recordReachability() {
+	s.recordSummaryAge()
 	isPartitioned := false
 	for _, server := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
 		if s.isHealthy(server.ID, reportGrace) {
@@ -37,4 +38,27 @@ func (s *Service) CheckReachability() error {
 		return errPartitioned
 	}
 	return nil
+}
+
+// recordSummaryAge counts nothing beside a single other region, which has as probably failed as this one is cut off.
+func (s *Service) recordSummaryAge() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.summaryTimes) > 0 && len(s.listSummaryRegions(s.options.Metadata.GetRoster())) > 1 {
+		s.summaryAgeTickCount.Add(1)
+	} else {
+		s.summaryAgeTickCount.Store(0)
+	}
+}
+
+// lacksSummaries reports whether every other region has missed two summaries.
+func (s *Service) lacksSummaries() bool {
+	return time.Duration(s.summaryAgeTickCount.Load())*placement.PlanInterval > 2*placement.SummaryInterval
+}
+
+// lacksReports reports whether the server of current has stopped reporting. Like expireSessions, it counts planning rounds.
+func (s *Service) lacksReports(current *session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Duration(current.silentRoundCount)*placement.PlanInterval > placement.ReportTimeout
 }

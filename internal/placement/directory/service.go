@@ -86,6 +86,7 @@ type Service struct {
 	takedowns            sync.Map      // Stream name to its metadata.Takedown.
 	retries              retryLog
 	pauses               pauseDetector
+	summaryAgeTickCount  atomic.Int64 // Calls of recordReachability since the last summary.
 	partitionedTickCount atomic.Int64 // Consecutive calls of recordReachability without a server.
 	// ownHolds were set by this node. heardHolds have come straight from the nodes that set them. knownHolds has all.
 	ownHolds, heardHolds, knownHolds *admissionhold.Table

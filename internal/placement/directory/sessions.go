@@ -56,7 +56,7 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	sender.Go(func() { r.sendSessionCommands(ctx, stream, current.commands) })
+	sender.Go(func() { r.sendSessionCommands(ctx, stream, current) })
 	var server cluster.NodeID
 	defer func() {
 		r.mutex.Lock()
@@ -79,20 +79,21 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 
 // sendSessionCommands sends commands and heartbeats until ctx ends or a Send fails, which Recv reports too.
 // A new admission hold causes an early heartbeat.
-func (s *Service) sendSessionCommands(ctx context.Context, stream directorypb.Directory_ExchangeReportsServer, commands <-chan *directorypb.Command) {
+func (s *Service) sendSessionCommands(ctx context.Context, stream directorypb.Directory_ExchangeReportsServer, current *session) {
 	for ctx.Err() == nil {
 		sentAt := time.Now()
 		holds, heartbeatAt := s.knownHolds.ListHolds(sentAt), sentAt.Add(timing.GetTimeUntilTick(wire.HeartbeatInterval))
 		err := stream.Send(&directorypb.Command{
 			Isolated: s.options.Policy.IsIsolated(sentAt), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds},
 			StandbyShares: wire.EncodeShares(s.options.Policy.GetStandbyShares()),
+			LacksReports:  s.lacksReports(current), LacksSummaries: s.lacksSummaries(),
 		})
 		for isDue := false; err == nil && !isDue; {
 			delay, holdsChanged := s.knownHolds.ComputeUpdateDelay(time.Now(), sentAt, holds)
 			select {
 			case <-ctx.Done():
 				return
-			case command := <-commands:
+			case command := <-current.commands:
 				err = stream.Send(command)
 			case <-holdsChanged:
 			case <-time.After(min(delay, time.Until(heartbeatAt))):

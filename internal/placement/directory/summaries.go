@@ -83,6 +83,7 @@ func (s *Service) receiveSummaries(ctx context.Context, directory cluster.Member
 		now := time.Now()
 		s.refreshRoster(now)
 		s.summaryTimes[directory.Region] = now
+		s.summaryAgeTickCount.Store(0)
 		s.options.Policy.ApplySummary(now, wire.DecodeSummary(message))
 		s.mutex.Unlock()
 	}

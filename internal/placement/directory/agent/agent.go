@@ -65,9 +65,8 @@ type Agent struct {
 	order         atomic.Pointer[callOrder]
 	hedgeDelay    timing.HedgeDelay
 	routeCalls    chan *routeCall
-	routed        chan struct{}             // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
-	isolatedAt    atomic.Pointer[time.Time] // The newest heartbeat that said so.
-	heardAt       atomic.Pointer[time.Time] // The newest heartbeat.
+	routed        chan struct{} // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
+	heartbeats    heartbeatTimes
 	standbyShares atomic.Pointer[placement.StandbyShares]
 	holds         *admissionhold.Table
 	fallbackCount prometheus.Counter
@@ -132,7 +131,7 @@ func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (clust
 func (a *Agent) waitForSilence(ctx context.Context) {
 	for ctx.Err() == nil {
 		delay := heartbeatTimeout
-		if heardAt := a.heardAt.Load(); heardAt != nil {
+		if heardAt := a.heartbeats.newestAt.Load(); heardAt != nil {
 			if delay -= time.Since(*heardAt); delay <= 0 {
 				return
 			}
@@ -163,13 +162,6 @@ func (a *Agent) WaitUntilReady(ctx context.Context) {
 		func(ctx context.Context, client directorypb.DirectoryClient) (*directorypb.ListResponse, error) {
 			return client.ListReplicas(ctx, &directorypb.ListRequest{})
 		})
-}
-
-// IsIsolated reports whether a directory node has recently found the server's region partitioned from
-// all others.
-func (a *Agent) IsIsolated() bool {
-	isolatedAt := a.isolatedAt.Load()
-	return isolatedAt != nil && time.Since(*isolatedAt) < heartbeatTimeout
 }
 
 // GetStandbyShares returns where the viewers of the server's region should resume if it fails, or nil. It

@@ -188,9 +188,7 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 			r.delivery.SetRestartReserveBps(command.FormerViewerBps)
 			continue
 		}
-		if r.heardAt.Store(new(time.Now())); command.Isolated {
-			r.isolatedAt.Store(new(time.Now()))
-		}
+		r.heartbeats.recordHeartbeat(command)
 		r.standbyShares.Store(r.standbyShares.Load().SelectNewer(wire.DecodeShares(command.StandbyShares)))
 		r.holds.MergeHolds(time.Now(), command.AdmissionHolds.GetRemainingNanoseconds())
 		notify.SendSignal(heartbeats)

@@ -454,8 +454,12 @@ type Command struct {
 	StandbyShares map[string]float64 `protobuf:"bytes,20,rep,name=standby_shares,json=standbyShares,proto3" json:"standby_shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// If above 0, the command has no other field: the rate of the viewers in the last report of the server's previous process.
 	FormerViewerBps int64 `protobuf:"varint,21,opt,name=former_viewer_bps,json=formerViewerBps,proto3" json:"former_viewer_bps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a heartbeat: the server's reports have stopped.
+	LacksReports bool `protobuf:"varint,22,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
+	// On a heartbeat: the summaries of all other regions, which are at least two, have stopped.
+	LacksSummaries bool `protobuf:"varint,23,opt,name=lacks_summaries,json=lacksSummaries,proto3" json:"lacks_summaries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -556,6 +560,20 @@ func (x *Command) GetFormerViewerBps() int64 {
 		return x.FormerViewerBps
 	}
 	return 0
+}
+
+func (x *Command) GetLacksReports() bool {
+	if x != nil {
+		return x.LacksReports
+	}
+	return false
+}
+
+func (x *Command) GetLacksSummaries() bool {
+	if x != nil {
+		return x.LacksSummaries
+	}
+	return false
 }
 
 type LocateRequest struct {
@@ -1588,7 +1606,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
-	"renditions\"\x94\x04\n" +
+	"renditions\"\xe2\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
@@ -1599,7 +1617,9 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
 	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
 	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12*\n" +
-	"\x11former_viewer_bps\x18\x15 \x01(\x03R\x0fformerViewerBps\x1a@\n" +
+	"\x11former_viewer_bps\x18\x15 \x01(\x03R\x0fformerViewerBps\x12#\n" +
+	"\rlacks_reports\x18\x16 \x01(\bR\flacksReports\x12'\n" +
+	"\x0flacks_summaries\x18\x17 \x01(\bR\x0elacksSummaries\x1a@\n" +
 	"\x12StandbySharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +

@@ -1,0 +1,80 @@
+package delivery
+
+import (
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+)
+
+// partition is the part of the cluster that is cut off with this server, as far as this server can tell.
+// journal/raids-in-a-partition.md has the measurements.
+type partition uint8
+
+const (
+	partitionNone partition = iota
+	partitionServer
+	partitionRegion
+)
+
+// detectPartition trusts a silence only if other servers are silent too, since the directory nodes may have failed.
+// A shortage of CPU time causes every sign of a partition.
+func (s *Service) detectPartition() partition {
+	switch contact, hub := s.options.Router.GetContact(), s.options.Hub; {
+	case s.options.IsSaturated():
+	case contact == placement.ContactNoReports, contact == placement.ContactNoHeartbeats && hub.HasLostAllPeers():
+		return partitionServer
+	case contact == placement.ContactNoSummaries && hub.HasLostOtherRegions():
+		return partitionRegion
+	}
+	return partitionNone
+}
+
+func (s *Service) isPartitioned() bool { return s.detectPartition() != partitionNone }
+
+// updatePartition wakes the waiting requests at the start of a partition, which shortens their waits.
+func (s *Service) updatePartition() {
+	detected := s.detectPartition()
+	if detected != partitionNone && !s.wasPartitioned {
+		s.options.Logger.Warn("the server is cut off, and sends viewers without a recent proof to their standbys", "with_region", detected == partitionRegion)
+		s.options.Hub.WakeRequests()
+	}
+	s.wasPartitioned = detected != partitionNone
+}
+
+// selectStandby returns the server at which the viewer would resume if this one failed, or if isRemote is true,
+// its region. It needs no lookup. The result is the zero Member if no such server is live.
+func (s *Session) selectStandby(isRemote bool) cluster.Member {
+	options := &s.service.options
+	audience := s.service.DescribeAudience(s.resolveKey(), options.Self.ID)
+	if audience.Shares = options.Router.GetStandbyShares(); s.kind == placement.ViewerNew {
+		audience.GroupCount = 0 // The groups are sized for the admitted viewers, and a raid may be much larger.
+	}
+	nearCount, farCount := 1, 0
+	if isRemote {
+		nearCount, farCount = 0, 1
+	}
+	for _, standby := range audience.SelectStandbys(options.Roster.GetRoster(), options.Self.Region, audience.GetGroup(s.claims.ViewerID), nearCount, farCount) {
+		return standby
+	}
+	return cluster.Member{}
+}
+
+// leavePartition returns a *Redirect to a standby outside the partition of this server, or nil.
+func (s *Session) leavePartition(reason cause) *Redirect {
+	if s.Hops >= api.MaxHops || reason == causeAddressLimit || reason == causeFull && s.hasSlot {
+		return nil
+	}
+	detected := s.service.detectPartition()
+	if detected == partitionNone || detected == partitionRegion && reason != causeStale { // Its directory nodes know a server with room.
+		return nil
+	}
+	// After a stale server of this region, the partition is probably larger than either.
+	return s.redirectToStandby(detected == partitionRegion || s.FollowsStale)
+}
+
+func (s *Session) redirectToStandby(isRemote bool) *Redirect {
+	if standby := s.selectStandby(isRemote); standby.ID != "" && (!s.FollowsStale || standby.ID != s.claims.Server) {
+		return s.newRedirect(standby, api.RedirectReasonStale)
+	}
+	return nil
+}

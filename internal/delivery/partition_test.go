@@ -1,0 +1,151 @@
+package delivery
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/timeouts"
+)
+
+// cuttableConn discards what it sends and receives while isCut returns true.
+type cuttableConn struct {
+	net.Conn
+	isCut func() bool
+}
+
+func (c cuttableConn) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isCut() {
+			return count, err
+		}
+	}
+}
+
+func (c cuttableConn) Write(buffer []byte) (int, error) {
+	if c.isCut() {
+		return len(buffer), nil
+	}
+	return c.Conn.Write(buffer)
+}
+
+// runPartitionScenario adds server w of another region to the fixture.
+func runPartitionScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		scenario(t, newFixtureWithCPUQueues(t, testCapacityBps, 0, nil, cluster.Member{
+			ID: "w", Role: cluster.RoleServer, Region: "west", PublicURL: "http://w", CapacityBps: testCapacityBps, Live: true,
+		}))
+	})
+}
+
+// startPartition stops the proofs and messages of server a, and all answers to lookups.
+func (f *fixture) startPartition(contact placement.Contact) {
+	f.publishProofs()
+	f.servers["a"].isPartitioned.Store(true)
+	f.isServerACutOff.Store(true)
+	f.isRouterSilent.Store(true)
+	f.contact.Store(uint32(contact))
+}
+
+func (f *fixture) pollUntilReleased(link string) reply {
+	result := f.sendRequest(http.MethodGet, link)
+	for result.Code == http.StatusNoContent {
+		result = f.sendRequest(http.MethodGet, result.next)
+	}
+	return result
+}
+
+func getRedirectHost(result reply) string {
+	if location, err := url.Parse(result.Header().Get("Location")); err == nil {
+		return location.Host
+	}
+	return ""
+}
+
+func TestPartitionedServerSendsItsViewersToTheirStandby(t *testing.T) {
+	for contact, standbyIndex := range map[placement.Contact]int{placement.ContactNoHeartbeats: 0, placement.ContactNoReports: 0, placement.ContactNoSummaries: 1} {
+		runPartitionScenario(t, func(t *testing.T, f *fixture) {
+			joined := f.expectStatus(formatJoinURL("a"), http.StatusOK)
+			f.startPartition(contact)
+			cutAt := time.Now()
+			released := f.pollUntilReleased(joined.next)
+			expected := strings.Split(joined.Header().Get(api.HeaderStandby), ", ")[standbyIndex]
+			if elapsed := time.Since(cutAt); "http://"+getRedirectHost(released) != expected || elapsed != timeouts.MaxFirstProofAge {
+				t.Fatalf("contact %d: %d to %q after %v, expected a redirect to %s after %v", contact, released.Code, released.next, elapsed, expected, timeouts.MaxFirstProofAge)
+			}
+			f.saveSegment(testStream, testBitrateBps)
+			f.expectSegment(released.next, 2, "")
+		})
+	}
+}
+
+func TestPartitionedServerRedirectsJoinsAtOnce(t *testing.T) {
+	for contact, expected := range map[placement.Contact]string{placement.ContactNoHeartbeats: "bc", placement.ContactNoReports: "bc", placement.ContactNoSummaries: "w"} {
+		runPartitionScenario(t, func(t *testing.T, f *fixture) {
+			f.startPartition(contact)
+			f.saveSegment("new", testBitrateBps)
+			expectRedirect := func(name, joinURL string) {
+				redirect := f.expectStatus(joinURL, http.StatusTemporaryRedirect)
+				if !strings.Contains(expected, getRedirectHost(redirect)) || redirect.elapsed > 0 {
+					t.Errorf("contact %d, %s: redirect to %s after %v, expected one of the servers %q at once", contact, name, redirect.next, redirect.elapsed, expected)
+				}
+				f.expectStatus(redirect.next+"&max_stale=2.5", http.StatusOK)
+			}
+			time.Sleep(1500 * time.Millisecond)
+			expectRedirect("exact join", formatJoinURL("a"))
+			expectRedirect("no replica", "http://a/v1/streams/new/live")
+			f.expectStatus(formatJoinURL("a")+"?max_stale=2.5", http.StatusOK)
+			time.Sleep(timeouts.MaxFirstProofAge)
+			expectRedirect("outdated proof", formatJoinURL("a")+"?max_stale=2.5")
+		})
+	}
+}
+
+func TestSecondPartitionedServerRedirectsToAnotherRegion(t *testing.T) {
+	runPartitionScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["b"].isPartitioned.Store(true)
+		f.servers["c"].isPartitioned.Store(true)
+		f.startPartition(placement.ContactNoReports)
+		time.Sleep(timeouts.MaxFirstProofAge)
+		second := f.expectStatus(f.expectStatus(formatJoinURL("a"), http.StatusTemporaryRedirect).next, http.StatusTemporaryRedirect)
+		if actual := getRedirectHost(second); actual != "w" {
+			t.Errorf("target of the second redirect = %q, expected w", actual)
+		}
+	})
+}
+
+func TestSilenceAloneMovesNoViewer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		contact     placement.Contact
+		isSaturated bool
+	}{
+		"takeover":                         {contact: placement.ContactIntact},
+		"takeover without directory nodes": {contact: placement.ContactNoHeartbeats},
+		"shortage of CPU time":             {contact: placement.ContactNoReports, isSaturated: true},
+	} {
+		runPartitionScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.startPartition(testCase.contact)
+			f.isServerACutOff.Store(testCase.isSaturated)
+			f.servers["a"].isSaturated.Store(testCase.isSaturated)
+			var other sync.WaitGroup
+			other.Go(func() {
+				time.Sleep(4 * time.Second)
+				f.servers["a"].isPartitioned.Store(false)
+				f.saveSegment(testStream, testBitrateBps)
+			})
+			if result := f.pollUntilReleased(link); result.number != 2 {
+				t.Errorf("%s: response = %d to %q, expected segment 2 after 4s", name, result.Code, result.next)
+			}
+			other.Wait()
+		})
+	}
+}
