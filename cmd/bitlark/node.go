@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/host"
+	"bitlark.example/bitlark/internal/host/heap"
 	"bitlark.example/bitlark/internal/node"
 	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
@@ -52,7 +53,8 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 	if c.Process.Check {
 		return checkServer(parsed, c.Settings)
 	}
-	limitGarbage()
+	heap.LimitGarbage()
+	defer heap.AllocateBallast()()
 	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
 
@@ -70,7 +72,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 	if c.Process.Check {
 		return checkDirectory(parsed, c.Settings)
 	}
-	defer allocateBallast(directoryBallastBytes)()
+	defer heap.AllocateBallast()()
 	environment := c.Process.newEnvironment(terminated)
 	host.YieldToServers(environment.Logger)
 	return runNode(ctx, new(node.DirectoryProcess).RunDirectory, c.Settings, environment)

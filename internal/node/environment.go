@@ -31,8 +31,9 @@ type Environment struct {
 	// StopRequested is closed to make a node hand over its work, finish its requests and return.
 	StopRequested <-chan struct{}
 	// Files is shared by all runs of one process.
-	Files   *LoadedFiles
-	Logger  *slog.Logger
+	Files  *LoadedFiles
+	Logger *slog.Logger
+	// Metrics, if nil, is a new registry that also has the metrics of the process and of the Go runtime.
 	Metrics *prometheus.Registry
 }
 
@@ -57,8 +58,8 @@ func (e Environment) applyDefaults(id string) Environment {
 	e.Logger = e.Logger.With("node", id)
 	if e.Metrics == nil {
 		e.Metrics = prometheus.NewRegistry()
+		e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	}
-	e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return e
 }
 

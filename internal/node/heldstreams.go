@@ -19,7 +19,7 @@ type heldStreamChanges = map[string]*ownership.HeldStream
 
 // heldStreamSource is the part of ingest.Service that has the held streams.
 type heldStreamSource interface {
-	ListHeldStreams() []ownership.HeldStream
+	AppendHeldStreams(heldStreams []ownership.HeldStream) []ownership.HeldStream
 	GetHeldStream(stream string) (held ownership.HeldStream, isHeld bool)
 }
 
@@ -48,8 +48,10 @@ type heldStreamsFile struct {
 	*writeReporter
 	source heldStreamSource
 
-	writeMutex sync.Mutex // Serializes the writes, and guards log and isIntact.
+	writeMutex sync.Mutex // Serializes the writes, and guards log, listed and isIntact.
 	log        *jsonfile.Log[heldStreamChanges]
+	// listed is the array that each saveAllStreams reuses.
+	listed []ownership.HeldStream
 	// isIntact is true if the last write has succeeded.
 	isIntact bool
 
@@ -115,8 +117,9 @@ func (f *heldStreamsFile) saveAllStreams() error {
 	for stream := range f.saved {
 		changes[stream] = nil
 	}
-	for _, held := range f.source.ListHeldStreams() {
-		changes[held.Record.Stream] = &held
+	f.listed = f.source.AppendHeldStreams(f.listed[:0])
+	for index := range f.listed {
+		changes[f.listed[index].Record.Stream] = &f.listed[index]
 	}
 	return f.writeChanges(changes)
 }
@@ -130,7 +133,7 @@ func (f *heldStreamsFile) writeChanges(changes heldStreamChanges) error {
 	err := f.log.WriteChange(changes, func() []heldStreamChanges {
 		// The first snapshot replaces the file of the previous process, whose streams f.saved lacks.
 		snapshot := make(heldStreamChanges)
-		for _, held := range f.source.ListHeldStreams() {
+		for _, held := range f.source.AppendHeldStreams(nil) {
 			snapshot[held.Record.Stream] = &held
 		}
 		changes = maps.Clone(snapshot)
@@ -145,8 +148,10 @@ func (f *heldStreamsFile) writeChanges(changes heldStreamChanges) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for stream, held := range changes {
-		if f.saved[stream] = held; held == nil {
+		if held == nil {
 			delete(f.saved, stream)
+		} else {
+			f.saved[stream] = new(*held) // held may be an element of f.listed.
 		}
 	}
 	return nil

@@ -17,8 +17,8 @@ import (
 
 type heldStreamMap map[string]ownership.HeldStream
 
-func (m heldStreamMap) ListHeldStreams() []ownership.HeldStream {
-	return slices.Collect(maps.Values(m))
+func (m heldStreamMap) AppendHeldStreams(heldStreams []ownership.HeldStream) []ownership.HeldStream {
+	return slices.AppendSeq(heldStreams, maps.Values(m))
 }
 
 func (m heldStreamMap) GetHeldStream(stream string) (ownership.HeldStream, bool) {

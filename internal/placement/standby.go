@@ -49,7 +49,7 @@ func (a *StandbyAudience) GetGroup(viewerID uint64) uint64 {
 // SelectStandbys returns the servers at which the viewers of group resume: up to nearCount of region,
 // or of the nearest regions if that has too few, and then one of each of farCount further regions.
 func (a *StandbyAudience) SelectStandbys(roster *cluster.Roster, region string, group uint64, nearCount, farCount int) []cluster.Member {
-	selector := standbySelector{StandbyAudience: a, roster: roster}
+	selector := standbySelector{StandbyAudience: a, roster: roster, standbys: make([]cluster.Member, 0, nearCount+farCount)}
 	selector.key = mixHashes(mixHashes(xxh3.HashString(a.Location.Stream), xxh3.HashString(string(a.Server))), group)
 	// Each region has few such replicas, so however large the stream is, few groups go to one gateway.
 	selector.usesGateways = group == 0 && slices.Contains(selector.listGateways(region, func(cluster.Member) bool { return false }), a.Server)
@@ -100,8 +100,12 @@ func (s *standbySelector) listGateways(region string, isLost func(origin cluster
 }
 
 func (s *standbySelector) isEligible(member *cluster.Member) bool {
-	return member.Live && member.AcceptsClients() && member.ID != s.Server &&
-		!slices.ContainsFunc(s.standbys, func(standby cluster.Member) bool { return standby.ID == member.ID })
+	for index := range s.standbys {
+		if s.standbys[index].ID == member.ID {
+			return false
+		}
+	}
+	return member.Live && member.AcceptsClients() && member.ID != s.Server
 }
 
 // addStandby returns false if region has no further server. Except for a gateway, it draws the server

@@ -19,10 +19,13 @@ const (
 
 // ListHeldStreams returns what the server should keep on disk for Options.HeldStreams. It also works
 // after Run has stopped.
-func (s *Service) ListHeldStreams() []ownership.HeldStream {
+func (s *Service) ListHeldStreams() []ownership.HeldStream { return s.AppendHeldStreams(nil) }
+
+// AppendHeldStreams appends the result of ListHeldStreams to heldStreams, whose array a periodic caller reuses.
+func (s *Service) AppendHeldStreams(heldStreams []ownership.HeldStream) []ownership.HeldStream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	heldStreams := s.node.ListHeldStreams()
+	heldStreams = s.node.AppendHeldStreams(heldStreams)
 	for _, held := range s.unconfirmedRecords {
 		if _, isListed := s.node.GetHeldStream(held.Record.Stream); !isListed {
 			heldStreams = append(heldStreams, held)

@@ -37,28 +37,37 @@ func (q *Queue) RequestProcessors() { notify.SendSignal(q.delayed) }
 
 // ScaleProcessors sets GOMAXPROCS to 1 while that is enough, until ctx ends. With a second processor, each
 // goroutine that becomes runnable wakes a thread, which rarely finds work (journal/background-cost.md).
-// A garbage collection on one processor would delay every request for up to 100 ms (journal/remaining-join-targets.md).
+// A garbage collection on one processor would delay every request for up to 100 ms (journal/remaining-join-targets.md),
+// so a process on one processor takes all, collects at once, and returns to one.
 func (q *Queue) ScaleProcessors(ctx context.Context) error {
-	q.scaleProcessors(ctx, ReadUsedTime, newCollectionForecast().isCollectionNear, setProcessors)
+	q.scaleProcessors(ctx, ReadUsedTime, newCollectionForecast().isCollectionNear, runtime.GC, setProcessors)
 	return nil
 }
 
-func (q *Queue) scaleProcessors(ctx context.Context, readCPUTime func() time.Duration, isCollectionNear func() bool, setProcessors func(needsAll bool)) {
+func (q *Queue) scaleProcessors(
+	ctx context.Context, readCPUTime func() time.Duration, isCollectionNear func() bool, collectGarbage func(), setProcessors func(needsAll bool),
+) {
 	defer setProcessors(true)
 	timer := time.NewTimer(sampleInterval)
 	defer timer.Stop()
 	for hasAll := true; ; {
 		startedAt, cpuTime, needsAll := time.Now(), readCPUTime(), true
+		var needsCollection bool
 		timer.Reset(timing.GetTimeUntilTick(sampleInterval))
 		select {
 		case <-ctx.Done():
 			return
 		case <-q.delayed:
 		case <-timer.C:
-			needsAll = isCollectionNear() || float64(readCPUTime()-cpuTime) > maxSingleProcessorUse*float64(time.Since(startedAt))
+			isBusy := float64(readCPUTime()-cpuTime) > maxSingleProcessorUse*float64(time.Since(startedAt))
+			needsCollection = isCollectionNear() && !isBusy
+			needsAll = isBusy || needsCollection
 		}
 		if needsAll != hasAll {
 			setProcessors(needsAll)
+		}
+		if needsCollection { // Go would start it after up to a third of the time between two collections.
+			collectGarbage()
 		}
 		if hasAll = needsAll; hasAll {
 			timing.WaitForTick(ctx, sampleInterval) // The next sample covers a whole interval.

@@ -15,7 +15,15 @@ func TestProcessorCountFollowsLoadAndDelay(t *testing.T) {
 		var hasOne, isCollectionNear atomic.Bool
 		queue := NewQueue()
 		ctx, cancel := context.WithCancel(t.Context())
-		go queue.scaleProcessors(ctx, func() time.Duration { return time.Duration(cpuTime.Load()) }, isCollectionNear.Load, func(needsAll bool) { hasOne.Store(!needsAll) })
+		collectGarbage := func() {
+			if hasOne.Load() || !isCollectionNear.Load() {
+				t.Errorf("a collection has started with one processor = %t and a forecast = %t", hasOne.Load(), isCollectionNear.Load())
+			}
+			time.Sleep(3 * sampleInterval)
+			isCollectionNear.Store(false)
+		}
+		readCPUTime := func() time.Duration { return time.Duration(cpuTime.Load()) }
+		go queue.scaleProcessors(ctx, readCPUTime, isCollectionNear.Load, collectGarbage, func(needsAll bool) { hasOne.Store(!needsAll) })
 		checkCount := func(cause string, expectsOne bool) {
 			t.Helper()
 			if synctest.Wait(); hasOne.Load() != expectsOne {
@@ -44,7 +52,7 @@ func TestProcessorCountFollowsLoadAndDelay(t *testing.T) {
 		isCollectionNear.Store(true)
 		applyLoad(0.1, 0)
 		checkCount("the approach of a garbage collection", false)
-		isCollectionNear.Store(false)
+		applyLoad(0.1, 0)
 		applyLoad(0.1, 0)
 		checkCount("that collection", true)
 		cancel()

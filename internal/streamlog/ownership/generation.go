@@ -72,7 +72,10 @@ type streamPosition struct {
 }
 
 // ListHeldStreams returns the streams whose newest known record names this server.
-func (n *Node) ListHeldStreams() (heldStreams []HeldStream) {
+func (n *Node) ListHeldStreams() []HeldStream { return n.AppendHeldStreams(nil) }
+
+// AppendHeldStreams appends the result of ListHeldStreams to heldStreams.
+func (n *Node) AppendHeldStreams(heldStreams []HeldStream) []HeldStream {
 	for _, s := range n.streams {
 		if held, isHeld := s.getHeldStream(); isHeld {
 			heldStreams = append(heldStreams, held)

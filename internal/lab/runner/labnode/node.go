@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/host"
+	"bitlark.example/bitlark/internal/host/heap"
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/node"
@@ -49,9 +50,12 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	group, ctx := errgroup.WithContext(ctx)
 	switch {
 	case nodeConfig.Server != nil:
+		heap.LimitGarbage()
+		defer heap.AllocateBallast()()
 		reader.capacityBps = nodeConfig.Server.CapacityMbps * bitsPerMegabit
 		group.Go(func() error { return node.RunServer(ctx, *nodeConfig.Server, environment) })
 	case nodeConfig.Directory != nil:
+		defer heap.AllocateBallast()()
 		host.YieldToServers(logger)
 		group.Go(func() error { return node.RunDirectory(ctx, *nodeConfig.Directory, environment) })
 	case nodeConfig.Metadata != nil:

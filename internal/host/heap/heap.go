@@ -1,4 +1,5 @@
-package main
+// Package heap sets when a node collects its garbage.
+package heap
 
 import (
 	"os"
@@ -7,13 +8,13 @@ import (
 	"runtime/metrics"
 )
 
-// directoryBallastBytes is the least allocation between two garbage collections of a directory node. With a heap of
-// 4 MB, a hot stream caused two a second, and they set the p99 of its lookups (journal/public-lookups.md).
-const directoryBallastBytes = 32 << 20
+// ballastBytes is the least allocation between two garbage collections of a node. With a heap of 4 MB, a hot stream caused
+// two a second on a directory node, and they set the p99 of its lookups (journal/public-lookups.md).
+const ballastBytes = 32 << 20
 
-// allocateBallast raises the live heap by size until release is called. Its pages are never touched.
-func allocateBallast(size int) (release func()) {
-	ballast := make([]byte, size)
+// AllocateBallast raises the live heap by ballastBytes until release is called. Its pages are never touched.
+func AllocateBallast() (release func()) {
+	ballast := make([]byte, ballastBytes)
 	return func() { runtime.KeepAlive(ballast) }
 }
 
@@ -33,8 +34,8 @@ func computeGCPercent(liveBytes, scannedBytes uint64) int {
 	return max(int(percent/gcPercentStep*gcPercentStep), minGCPercent)
 }
 
-// limitGarbage applies computeGCPercent after each collection, unless the operator has set GOGC.
-func limitGarbage() {
+// LimitGarbage applies computeGCPercent after each collection, unless the operator has set GOGC.
+func LimitGarbage() {
 	if os.Getenv("GOGC") == "" {
 		updateGCPercent(maxGCPercent)
 	}
