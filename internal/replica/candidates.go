@@ -52,7 +52,7 @@ func (r *Replica) listCandidates() []candidate {
 func (r *Replica) listRelays(roster *cluster.Roster, origin cluster.NodeID) []cluster.NodeID {
 	u := &r.upstream
 	// After the loss of an origin, relays would double the replicas of all of its small streams.
-	isOnlyReplica := len(r.segments) > 0 && len(r.subscribers) == 0 && r.hub.estimateRoundTrip(u.source) > 0
+	isOnlyReplica := !r.cache.isEmpty() && r.subscribers.getCount() == 0 && r.hub.estimateRoundTrip(u.source) > 0
 	// A gateway that the directory lists as an ordinary source gets its own source from the directory.
 	isInitialChoice := u.source == "" && !slices.Contains(u.listedSources, origin)
 	_, hasFailed := u.failedAt[origin]
@@ -86,7 +86,7 @@ func (r *Replica) startRelay(location cluster.StreamLocation, origin, failedSour
 		r.reason = placement.ReasonGateway
 	}
 	// The source of an ended broadcast may never hear of the next.
-	isNewBroadcast := r.proof.Ended && location.Epoch > r.location.Epoch
+	isNewBroadcast := r.cache.proof.Ended && location.Epoch > r.location.Epoch
 	r.learnLocation(location, now)
 	if u := &r.upstream; !r.isOrigin && (u.source == "" || isNewBroadcast || slices.Contains(u.ancestors, failedSource)) {
 		u.listedSources, u.isRelay = []cluster.NodeID{origin}, true

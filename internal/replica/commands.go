@@ -11,10 +11,6 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// reportedCurrentAge is the proof age up to which a report says Current. A healthy replica on
-// the most distant path stays below 1.1 s.
-const reportedCurrentAge = 1500 * time.Millisecond
-
 // PublishSegment exposes a segment that is durable on the owner and the backup. It makes this
 // server an origin of the stream, unless a newer epoch than that of location is known.
 func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Segment) {
@@ -22,7 +18,7 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 	r, now := h.lockOrigin(location, saved.RenditionRef)
 	defer r.mu.Unlock()
 	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
-	if provenAt := r.getProofTime(); r.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
+	if provenAt := r.getProofTime(); r.cache.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
 		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body, Parts: saved.Parts}
 	}
 	if r.addSegment(saved, now); saved.RenditionIndex == 0 {
@@ -114,8 +110,8 @@ func (h *Hub) ListReplicas() []placement.ReplicaReport {
 			Stream:          string(r.key),
 			Source:          r.upstream.source,
 			Depth:           depth,
-			SubscriberCount: len(r.subscribers),
-			Current:         len(r.segments) > 0 && now.Sub(r.getProofTime()) <= reportedCurrentAge,
+			SubscriberCount: r.subscribers.getCount(),
+			Current:         !r.cache.isEmpty() && now.Sub(r.getProofTime()) <= reportedCurrentAge,
 			Draining:        r.IsDraining(),
 			IsLate:          r.upstream.isLate,
 			Reason:          r.getReason(),

@@ -26,11 +26,11 @@ type status struct {
 func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 	anchor := to.getAnchor()
 	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream), Lease: r.hub.encodeLease(r.stream, anchor)}
-	if anchor.clockID != 0 && !r.proof.ValidAt.IsZero() {
+	if anchor.clockID != 0 && !r.cache.proof.ValidAt.IsZero() {
 		encoded.Proof = &replicapb.Proof{
-			NewestNumber: r.proof.NewestNumber,
-			Ended:        r.proof.Ended,
-			IsFinal:      r.proof.IsFinal,
+			NewestNumber: r.cache.proof.NewestNumber,
+			Ended:        r.cache.proof.Ended,
+			IsFinal:      r.cache.proof.IsFinal,
 			ValidAt:      anchor.convertTime(r.getProofTime()),
 		}
 	}

@@ -12,10 +12,7 @@ import (
 )
 
 const (
-	// sourceFetchTimeout starts the read from the Window. A later reply of the source still counts.
-	sourceFetchTimeout = time.Second
-	fetchTimeout       = 4 * time.Second
-	maxFetchCount      = 32 // For each replica.
+	maxFetchCount = 32 // For each replica.
 )
 
 // fetch is one request for a segment, shared by all callers and servers that need it meanwhile.
@@ -55,8 +52,8 @@ func (r *Replica) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 
 // findOrFetchSegment returns exactly one of a retained segment, a fetch to wait for and an error.
 func (r *Replica) findOrFetchSegment(number uint64) (*segment.Segment, *fetch, error) {
-	if index, found := r.findSegment(number); found {
-		return r.segments[index].Segment, nil, nil
+	if index, found := r.cache.findSegment(number); found {
+		return r.cache.segments[index].Segment, nil, nil
 	}
 	if pending := r.fetches[number]; pending != nil {
 		return nil, pending, nil
@@ -130,7 +127,7 @@ func (r *Replica) completeFetch(number uint64, result *segment.Segment, err erro
 func (r *Replica) handleFetch(from cluster.NodeID, number uint64) {
 	var retained *segment.Segment
 	var pending *fetch
-	if requester := r.subscribers[from]; r.isStarted() && requester != nil {
+	if requester := r.subscribers.byID[from]; r.isStarted() && requester != nil {
 		retained, pending, _ = r.findOrFetchSegment(number)
 		if retained != nil && slices.Contains(requester.prefetchedNumbers, number) && time.Since(requester.prefetchedAt) < sourceFetchTimeout {
 			return // The segment is in transit.
@@ -163,10 +160,10 @@ func (r *Replica) handleFetchFailure(from cluster.NodeID, number uint64) {
 // fetchUnpublishedSegment reads the segment of the newest proof on an origin that lacks it, as after a takeover. An
 // unused origin waits until its repair has stored that segment: a read of another server would delay the repair.
 func (r *Replica) fetchUnpublishedSegment(now time.Time) {
-	if len(r.pendingProofs) == 0 || len(r.fetches) > 0 || now.Sub(r.upstream.progressAt) < tickInterval {
+	if !r.cache.awaitsSegment() || len(r.fetches) > 0 || now.Sub(r.upstream.progressAt) < tickInterval {
 		return
 	}
-	number := r.pendingProofs[len(r.pendingProofs)-1].NewestNumber
+	number := r.cache.pendingProofs[len(r.cache.pendingProofs)-1].NewestNumber
 	startFetch := func(r *Replica) {
 		r.upstream.progressAt = now.Add(sourceRetryDelay)
 		_, _, _ = r.findOrFetchSegment(number)
@@ -178,7 +175,7 @@ func (r *Replica) fetchUnpublishedSegment(now time.Time) {
 		r.hub.startTask(fetchTimeout, func(context.Context) {
 			if isStored(r.key, number) {
 				r.applyUpdate(func(r *Replica) {
-					if r.isOrigin && len(r.pendingProofs) > 0 {
+					if r.isOrigin && r.cache.awaitsSegment() {
 						startFetch(r)
 					}
 				})

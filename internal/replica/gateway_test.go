@@ -159,7 +159,7 @@ func TestLostSubscriptionIsRenewedWithoutAnotherCandidate(t *testing.T) {
 		c.killServer("backup")
 		c.startReplica("a", "owner")
 		time.Sleep(time.Second)
-		c.hubs["owner"].updateReplica(testStream, func(r *Replica) { r.removeSubscriber("a") })
+		c.hubs["owner"].updateReplica(testStream, func(r *Replica) { r.subscribers.removeSubscriber("a") })
 		time.Sleep(failureRetention + time.Second)
 		c.assertSource("a", "owner")
 	})

@@ -55,7 +55,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		}
 		r.handleSubscribe(from, kind.SubscribeAfter, partPosition{control.OpenNumber, int(control.OpenPartCount)}, now)
 	case *replicapb.Control_Unsubscribe:
-		h.updateReplica(key, func(r *Replica) { r.removeSubscriber(from) })
+		h.updateReplica(key, func(r *Replica) { r.subscribers.removeSubscriber(from) })
 	case *replicapb.Control_Reject:
 		h.updateReplica(key, func(r *Replica) { r.failSource(from, reasonRejected, now) })
 	case *replicapb.Control_Status:
@@ -82,7 +82,8 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 		}
 	case *replicapb.Control_FetchParts:
 		held := partPosition{control.OpenNumber, int(control.OpenPartCount)}
-		h.updateReplica(key, func(r *Replica) { r.sendNewParts(&subscriber{link: h.getLink(from), parts: held}) })
+		requester := &subscriber{link: h.getLink(from), parts: held}
+		h.updateReplica(key, func(r *Replica) { requester.sendNewParts(key, r.cache.open) })
 	case *replicapb.Control_FetchFailedNumber:
 		h.updateReplica(key, func(r *Replica) { r.handleFetchFailure(from, kind.FetchFailedNumber) })
 	}
@@ -97,7 +98,7 @@ func (h controlHandler) HandleDisconnect(peer cluster.NodeID) {
 	h.links.Delete(peer)
 	now := time.Now()
 	h.visitReplicas(func(r *Replica) {
-		r.removeSubscriber(peer)
+		r.subscribers.removeSubscriber(peer)
 		for number := range r.fetches {
 			r.handleFetchFailure(peer, number)
 		}
@@ -136,7 +137,7 @@ func (h *Hub) acceptPayload(from cluster.NodeID, header *replicapb.Segment, isIn
 	}
 	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
 		if !isIntact {
-			r.open = nil // Its parts may be the cause.
+			r.cache.open = nil // Its parts may be the cause.
 			r.publishSnapshot(false)
 			r.failSource(from, reasonCorrupt, now)
 		} else if r.isStarted() {

@@ -24,10 +24,6 @@ import (
 const (
 	controlProtocol = "replica-control"
 	segmentProtocol = "replica-segments"
-	// tickInterval is the resolution of every timeout of a replica.
-	tickInterval = 100 * time.Millisecond
-	// pauseThreshold is the interval between two ticks that indicates a pause of this process.
-	pauseThreshold = 500 * time.Millisecond
 )
 
 // Locator finds a stream and the servers to copy it from.

@@ -12,11 +12,7 @@ import (
 )
 
 const (
-	// batchDelay collects the routine proofs of several streams into one message.
-	batchDelay       = 10 * time.Millisecond
 	maxBatchControls = 1024
-	// anchorInterval is how often a server that only receives sends its clock reading.
-	anchorInterval = 2 * time.Second
 )
 
 // link is the state that all streams share for one peer. It ends with the control session.

@@ -13,11 +13,6 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-const (
-	locateTimeout  = 2 * time.Second
-	locateInterval = time.Second
-)
-
 // locateCall is one call of the Locator, shared by all callers that need it meanwhile.
 type locateCall struct {
 	done chan struct{}
@@ -58,9 +53,9 @@ func (r *Replica) startLocate(now time.Time) *locateCall {
 					r.lingersUntil = time.Now().Add(lingerDuration)
 				}
 				r.applyDirectoryAnswer(location, sources, time.Now())
-			} else if errors.Is(err, cluster.ErrStreamUnknown) && r.holdsLastSegment() {
+			} else if errors.Is(err, cluster.ErrStreamUnknown) && r.cache.holdsLastSegment() {
 				// A retired stream has no origin that could prove that no broadcast has followed.
-				r.addProof(segment.Proof{NewestNumber: r.proof.NewestNumber, Ended: true, IsFinal: true, ValidAt: r.hub.clock.convertToHubTime(now)}, time.Now())
+				r.addProof(segment.Proof{NewestNumber: r.cache.proof.NewestNumber, Ended: true, IsFinal: true, ValidAt: r.hub.clock.convertToHubTime(now)}, time.Now())
 			}
 		})
 	})
@@ -75,7 +70,7 @@ func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources 
 	}
 	previousEpoch := r.location.Epoch
 	r.learnLocation(location, now)
-	if r.proof.Ended && !r.isOrigin && location.Epoch >= r.location.Epoch {
+	if r.cache.proof.Ended && !r.isOrigin && location.Epoch >= r.location.Epoch {
 		// If the directory says live, only a proof from after this instant can confirm the end.
 		if !location.Live {
 			r.reportedLiveAt = time.Time{}
@@ -119,7 +114,7 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 		return true
 	}
 	r.location = location
-	r.updateCopyBps()
+	r.subscribers.setBitrate(location.BitrateBps)
 	r.publishSnapshot(true)
 	r.sendStatus(now, true, true)
 	return true
@@ -143,13 +138,13 @@ func (r *Replica) becomeOrigin(location cluster.StreamLocation, now time.Time) {
 // fetchMissedParts asks the other origin for the parts that were saved before this server became one.
 // Without them, its viewers and subscribers would get no later part until the segment is whole.
 func (r *Replica) fetchMissedParts() {
-	partner, openNumber := r.location.Owner, r.open.GetNumber()
+	partner, held := r.location.Owner, r.cache.getPartPosition()
 	if partner == r.hub.options.Self {
 		partner = r.location.Backup
 	}
 	if partner != "" {
 		r.hub.getLink(partner).sendControl(&replicapb.Control{
-			Stream: string(r.key), Kind: &replicapb.Control_FetchParts{}, OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
+			Stream: string(r.key), Kind: &replicapb.Control_FetchParts{}, OpenNumber: held.number, OpenPartCount: uint32(held.count),
 		}, true)
 	}
 }

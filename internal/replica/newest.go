@@ -15,9 +15,6 @@ import (
 // Where that chain leaves a region, a replica with frequent queries also asks both origins itself, which takes one round trip.
 // If a query or its answer is lost, the next proof from after the request answers it.
 
-// queryInterval is the least time between two unanswered queries of a replica. The requests in between share one.
-const queryInterval = 5 * time.Millisecond
-
 // newestQuery is the state of a replica's queries.
 type newestQuery struct {
 	// requestedAt is the latest instant for which an answer is needed.
@@ -131,7 +128,7 @@ func (r *Replica) handleQuery(from cluster.NodeID, query *replicapb.NewestQuery,
 		if r.isOrigin && query.OriginEpoch == r.location.Epoch {
 			r.sendAnswer(received)
 		}
-	case r.subscribers[from] == nil:
+	case r.subscribers.byID[from] == nil:
 	case !r.query.answeredAt.Before(now):
 		r.sendAnswer(received)
 	default:
@@ -141,13 +138,7 @@ func (r *Replica) handleQuery(from cluster.NodeID, query *replicapb.NewestQuery,
 }
 
 // getKnownNumber includes the segments that are in transit.
-func (r *Replica) getKnownNumber() uint64 {
-	number := max(r.query.number, r.getNewestNumber())
-	for _, pending := range r.pendingProofs {
-		number = max(number, pending.NewestNumber)
-	}
-	return number
-}
+func (r *Replica) getKnownNumber() uint64 { return max(r.query.number, r.cache.getAnnouncedNumber()) }
 
 func (r *Replica) sendAnswer(query relayedQuery) {
 	answer := &replicapb.NewestAnswer{Id: query.id, Number: r.getKnownNumber(), OriginEpoch: query.epoch}

@@ -63,50 +63,18 @@ func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) 
 	r, _ := h.lockOrigin(location, saved.Segment.RenditionRef)
 	defer r.mu.Unlock()
 	if !saved.IsLast {
-		if r.addPart(saved); saved.Index > len(r.open.getParts(saved.Segment.Number)) {
+		r.addPart(saved)
+		if saved.Index > len(r.cache.open.getParts(saved.Segment.Number)) {
 			r.fetchMissedParts()
 		}
 	}
 }
 
-// addPart accepts a part from any server, because a part has only one content. It ignores one that does not extend the open segment or begin a later one.
+// addPart accepts a part from any server, because a part has only one content.
 func (r *Replica) addPart(added *segment.Part) {
-	number := added.Segment.Number
-	held := r.open.getParts(number)
-	if number <= r.getNewestNumber() || number < r.open.GetNumber() || added.Index != len(held) || r.isTakenDown(number) {
-		return
-	}
-	extended := &OpenSegment{Info: added.Segment, Parts: append(held, added), Size: len(added.Body)} //nolint:gocritic // Earlier snapshots have shorter slices.
-	if len(held) > 0 {
-		extended.Size += r.open.Size
-	}
-	r.open = extended
-	for _, target := range r.subscribers {
-		r.sendNewParts(target)
-	}
-	r.publishSnapshot(false)
-}
-
-// discardParts forgets an open segment up to lastNumber.
-func (r *Replica) discardParts(lastNumber uint64) {
-	if r.open.GetNumber() <= lastNumber {
-		r.open = nil
-	}
-}
-
-func (r *Replica) sendNewParts(target *subscriber) {
-	number := r.open.GetNumber()
-	if number <= target.newestNumber || number < target.parts.number {
-		return
-	}
-	if number > target.parts.number {
-		target.parts = partPosition{number: number}
-	}
-	for ; target.parts.count < len(r.open.Parts); target.parts.count++ {
-		part := r.open.Parts[target.parts.count]
-		header := encodeSegment(r.key, r.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt}), target.link.getAnchor())
-		header.Part = encodePart(part.PartInfo)
-		target.link.sendPayload(header, part.Body)
+	if !r.isTakenDown(added.Segment.Number) && r.cache.insertPart(added) {
+		r.subscribers.forwardParts(r.cache.open)
+		r.publishSnapshot(false)
 	}
 }
 
@@ -146,7 +114,7 @@ func (h *Hub) handlePart(from cluster.NodeID, header *replicapb.Segment, body []
 func (h *Hub) joinOmittedParts(header *replicapb.Segment, remainder []byte) (body []byte, isComplete bool) {
 	var held []*segment.Part
 	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
-		if held = r.open.getParts(header.Number); len(held) < int(header.OmittedPartCount) && r.isStarted() {
+		if held = r.cache.open.getParts(header.Number); len(held) < int(header.OmittedPartCount) && r.isStarted() {
 			_, _, _ = r.findOrFetchSegment(header.Number) // After a failure, the segment's proof replaces the source.
 		}
 	})

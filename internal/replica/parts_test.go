@@ -100,7 +100,7 @@ func TestReplicaWithoutTheOmittedPartsFetchesTheSegment(t *testing.T) {
 	runClusterTest(t, func(_ *testing.T, c *testCluster) {
 		r, next := c.startReplica("a", "owner"), c.stopAndDivide(2)
 		next.publishParts(0, 1)
-		r.applyUpdate(func(r *Replica) { r.open = nil })
+		r.applyUpdate(func(r *Replica) { r.cache.open = nil })
 		next.publishParts(2, 3)
 		next.assertWhole(r)
 	})

@@ -31,13 +31,13 @@ func (r *Replica) requestPredecessors() {
 }
 
 func (r *Replica) sendPrefetch() {
-	if u := &r.upstream; u.needsPredecessors && u.source != "" && len(r.segments) == 0 {
+	if u := &r.upstream; u.needsPredecessors && u.source != "" && r.cache.isEmpty() {
 		r.hub.getLink(u.source).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Prefetch{}}, true)
 	}
 }
 
 func (r *Replica) handlePrefetch(from cluster.NodeID) {
-	if target := r.subscribers[from]; target != nil && !target.needsPredecessors {
+	if target := r.subscribers.byID[from]; target != nil && !target.needsPredecessors {
 		target.needsPredecessors = true
 		r.requestPredecessors()
 		r.sendPredecessors(target)
@@ -49,11 +49,11 @@ func (r *Replica) sendPredecessors(target *subscriber) {
 	if !target.needsPredecessors || !target.prefetchedAt.IsZero() {
 		return
 	}
-	index, found := r.findSegment(target.newestNumber)
+	index, found := r.cache.findSegment(target.newestNumber)
 	if !found {
 		return
 	}
-	if first := r.segments[index]; first.PreviousNumber == first.Number-1 {
+	if first := r.cache.segments[index]; first.PreviousNumber == first.Number-1 {
 		for number := first.Number - min(predecessorCount, first.Number-1); number < first.Number; number++ {
 			r.handleFetch(target.link.peer, number)
 			target.prefetchedNumbers = append(target.prefetchedNumbers, number)

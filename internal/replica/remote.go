@@ -36,7 +36,7 @@ func (r *Replica) acceptProposal(from cluster.NodeID, received status, now time.
 // before the subscription, and a lack of CPU time at either end, say nothing about the link.
 func (r *Replica) recordTransit(from cluster.NodeID, received *segment.Segment, now time.Time) {
 	u := &r.upstream
-	if from != u.source || received.Number <= r.getNewestNumber() || received.SavedAt.Before(u.subscribedAt) {
+	if from != u.source || received.Number <= r.cache.getNewestNumber() || received.SavedAt.Before(u.subscribedAt) {
 		return
 	}
 	sourceRoundTrip := r.hub.estimateRoundTrip(from)

@@ -16,13 +16,6 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-const (
-	// lingerDuration keeps a replica after its last reference, for a viewer that reconnects.
-	lingerDuration = 3 * time.Second
-	// originTimeout ends the origin role if nothing is published, which frees the last segment.
-	originTimeout = segment.WindowDuration + time.Minute
-)
-
 var errHubStopped = errors.New("replica hub has stopped")
 
 // Snapshot is an immutable state of a replica.
@@ -65,7 +58,8 @@ func (s *Snapshot) IsEndUnconfirmed(requestedAt time.Time) bool {
 }
 
 // Replica is the copy of one stream on this server. It exists while it is an origin or has
-// references, subscribers or a hold. Its unexported methods require mu, unless stated.
+// references, subscribers or a hold. It connects a segmentCache, a sourceSelector and a subscriberSet, which have no
+// lock of their own. Its unexported methods require mu, unless stated.
 type Replica struct {
 	hub *Hub
 	// key consists of stream and selector.
@@ -94,23 +88,17 @@ type Replica struct {
 	heldUntil      time.Time
 	lingersUntil   time.Time
 
-	segments []retainedSegment // Ascending by number.
-	open     *OpenSegment
-	// proof is the best proof whose segment has arrived, and pendingProofs wait for theirs.
-	proof         segment.Proof
-	pendingProofs []segment.Proof
-	// reportedLiveAt is when a directory called the stream live although proof says Ended.
+	cache segmentCache
+	// reportedLiveAt is when a directory called the stream live although the proof says Ended.
 	reportedLiveAt time.Time
 
-	query        newestQuery
-	upstream     upstream
-	locateCall   *locateCall
-	locatedAt    time.Time
-	subscribers  map[cluster.NodeID]*subscriber
-	statusSentAt time.Time
-	copyBps      int64 // This replica's share of Hub.copyBps.
-	fetches      map[uint64]*fetch
-	substitutes  map[substituteKey]*segment.Segment
+	query       newestQuery
+	upstream    sourceSelector
+	locateCall  *locateCall
+	locatedAt   time.Time
+	subscribers subscriberSet
+	fetches     map[uint64]*fetch
+	substitutes map[substituteKey]*segment.Segment
 }
 
 func newReplica(hub *Hub, key cluster.ReplicaKey) *Replica {
@@ -121,7 +109,7 @@ func newReplica(hub *Hub, key cluster.ReplicaKey) *Replica {
 		started:      make(chan struct{}),
 		changed:      make(chan struct{}),
 		partsChanged: make(chan struct{}),
-		subscribers:  make(map[cluster.NodeID]*subscriber),
+		subscribers:  subscriberSet{hub: hub, key: key, byID: make(map[cluster.NodeID]*subscriber)},
 		fetches:      make(map[uint64]*fetch),
 	}
 	r.stream, r.selector = cluster.SplitReplicaKey(key)
@@ -204,7 +192,7 @@ func (r *Replica) applyUpdate(update func(r *Replica)) bool {
 func (r *Replica) isStarted() bool { return notify.IsClosed(r.started) }
 
 func (r *Replica) isInUse(now time.Time) bool {
-	return r.referenceCount > 0 || len(r.subscribers) > 0 || now.Before(r.heldUntil)
+	return r.referenceCount > 0 || r.subscribers.getCount() > 0 || now.Before(r.heldUntil)
 }
 
 func (r *Replica) handleTick(now time.Time) {
@@ -212,7 +200,7 @@ func (r *Replica) handleTick(now time.Time) {
 		r.leaveOrigin(now)
 	}
 	if !r.isStarted() {
-		r.rejectWaitingSubscribers(now)
+		r.subscribers.rejectWaitingSubscribers(now)
 	}
 	if !r.isOrigin && !r.isInUse(now) && !now.Before(r.lingersUntil) && (r.isStarted() || r.locateCall == nil) {
 		r.removeFromHub(now)
@@ -221,7 +209,7 @@ func (r *Replica) handleTick(now time.Time) {
 	if !r.isStarted() {
 		return
 	}
-	if r.expireSegments(now) {
+	if r.cache.expireSegments(now) {
 		r.publishSnapshot(false)
 	}
 	r.expireQueries(now)
@@ -236,24 +224,26 @@ func (r *Replica) removeFromHub(now time.Time) {
 	r.hub.namedReplicas.Delete(r.key)
 	r.hub.replicas.Delete(r.key)
 	r.hub.metrics.replicas.Dec()
-	r.segments, r.open = nil, nil
+	r.cache.segments, r.cache.open = nil, nil
 	r.publishSnapshot(false)
 }
 
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.segments)), Open: r.open, Ended: r.hasEnded()}
-	for index, retained := range r.segments {
-		if next.Segments[index] = retained.Segment; !r.wasNewestAtResume(index) {
+	next := &Snapshot{Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.cache.segments)), Open: r.cache.open, Ended: r.hasEnded()}
+	for index, retained := range r.cache.segments {
+		next.Segments[index] = retained.Segment
+		if !r.wasNewestAtResume(index) {
 			next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
 		}
 	}
 	if next.Ended {
-		next.EndProvenAt, next.IsFinal = r.getProofTime(), r.proof.IsFinal
+		next.EndProvenAt, next.IsFinal = r.getProofTime(), r.cache.proof.IsFinal
 	}
 	previous := r.GetSnapshot()
-	if isChanged = previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt)); isChanged {
+	isChanged = previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt))
+	if isChanged {
 		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())
 		r.changed = make(chan struct{})
 	}
@@ -280,8 +270,8 @@ func (r *Replica) announceChange(changed chan struct{}, previous, newest *segmen
 func (r *Replica) publishCurrentAt() {
 	var currentAt time.Time
 	// While a new broadcast is on its way, a viewer must not join at the end of the previous one.
-	if !r.holdsLastSegment() || r.hasEnded() {
-		currentAt = r.proof.ValidAt
+	if !r.cache.holdsLastSegment() || r.hasEnded() {
+		currentAt = r.cache.proof.ValidAt
 	}
 	r.currentAt.Store(&currentAt)
 }

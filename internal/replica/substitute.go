@@ -98,7 +98,7 @@ func newGap(selector string, replaced *segment.Segment) *segment.Segment {
 
 func (r *Replica) expireSubstitutes() {
 	maps.DeleteFunc(r.substitutes, func(key substituteKey, _ *segment.Segment) bool {
-		_, found := r.findSegment(key.number)
+		_, found := r.cache.findSegment(key.number)
 		return !found
 	})
 }

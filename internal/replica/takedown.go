@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/replica/replicapb"
@@ -24,11 +23,10 @@ func (h *Hub) ApplyTakedown(stream string, epoch, lastNumber uint64) {
 		}
 	}
 	h.updateStreamReplicas(stream, func(r *Replica) {
-		r.segments = slices.DeleteFunc(r.segments, func(retained retainedSegment) bool { return retained.Number <= lastNumber })
-		r.discardParts(lastNumber)
-		r.pendingProofs = slices.DeleteFunc(r.pendingProofs, func(pending segment.Proof) bool { return pending.NewestNumber <= lastNumber })
-		if len(r.segments) == 0 && r.isStarted() && r.location.Epoch <= epoch {
-			r.proof, r.reportedLiveAt = segment.Proof{Ended: true, ValidAt: h.clock.convertToHubTime(time.Now())}, time.Time{}
+		r.cache.removeThrough(lastNumber)
+		if r.cache.isEmpty() && r.isStarted() && r.location.Epoch <= epoch {
+			r.cache.proof = segment.Proof{Ended: true, ValidAt: h.clock.convertToHubTime(time.Now())}
+			r.reportedLiveAt = time.Time{}
 		}
 		r.publishSnapshot(true)
 		r.sendStatus(time.Now(), false, true)

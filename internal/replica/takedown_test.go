@@ -62,7 +62,7 @@ func TestEndWithoutANumberDoesNotRenewAProof(t *testing.T) {
 		time.Sleep(segmentDuration)
 		c.updateState(func() { c.silent = true })
 		time.Sleep(segmentDuration)
-		c.hubs["owner"].updateReplica(testStream, func(source *Replica) { source.proof = segment.Proof{Ended: true, ValidAt: time.Now()} })
+		c.hubs["owner"].updateReplica(testStream, func(source *Replica) { source.cache.proof = segment.Proof{Ended: true, ValidAt: time.Now()} })
 		time.Sleep(2 * heartbeatInterval)
 		if age := time.Since(r.GetCurrentAt()); age < segmentDuration {
 			t.Errorf("proof age = %v, expected at least %v", age, segmentDuration)

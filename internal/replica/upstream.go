@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -13,18 +12,6 @@ import (
 const (
 	// maxDepth bounds the hops from an origin. It leaves room below the planned depth for fallbacks.
 	maxDepth = 6
-	// silenceTimeout replaces a source that sends no status. It is two heartbeat intervals.
-	silenceTimeout = 1250 * time.Millisecond
-	// stallTimeout replaces a source that has announced a segment and does not deliver it.
-	stallTimeout = 1500 * time.Millisecond
-	// Each consecutive timeout extends the next by timeoutIncrement, so that a replica whose
-	// sources are all slow settles on one.
-	timeoutIncrement = 500 * time.Millisecond
-	maxTimeoutCount  = 4
-	// saturationExtension is the least extension while this server or its source lacks CPU time.
-	saturationExtension = silenceTimeout
-	sourceRetryDelay    = 300 * time.Millisecond
-	failureRetention    = 10 * time.Second
 )
 
 // changeReason is the label of a source change in metrics and logs.
@@ -40,51 +27,25 @@ const (
 	reasonCorrupt      changeReason = "corrupt"
 )
 
-// upstream is the subscription of a replica, and its alternatives.
-type upstream struct {
-	listedSources []cluster.NodeID // From the directory, in order of preference.
-	source        cluster.NodeID   // "" on an origin, and while every candidate has just failed.
-	// ancestors is source, its source, and so on. Its length is the depth.
-	ancestors    []cluster.NodeID
-	subscribedAt time.Time
-	heardAt      time.Time
-	// hasAnswered is false until the first status of source, for which a starting replica waits answerTimeout.
-	hasAnswered       bool
-	answerTimeout     time.Duration
-	isSourceSaturated bool // As of its last status.
-	// isRelay is true once a subscriber has made this gateway copy from an origin.
-	isRelay           bool
-	needsPredecessors bool
-	// proposed replaces source once it has answered a probe. isLate is the result of recordTransit.
-	proposed cluster.NodeID
-	isLate   bool
-	// progressAt is the start of the wait for the segment of a pending proof.
-	progressAt   time.Time
-	failedAt     map[cluster.NodeID]time.Time
-	timeoutCount int
-
-	probedAt   time.Time
-	probeDelay time.Duration // Hub.probeLimiter allows the next probe this long after probedAt.
-	// responsive has answered a probe while the source was silent. So has current, which can also give a
-	// starting replica its first segment at once. fresher has a newer proof than the replica.
-	responsive, current, fresher alternative
+// describeState returns the input of the sourceSelector.
+func (r *Replica) describeState(now time.Time) replicaState {
+	return replicaState{
+		hasSegment:    !r.cache.isEmpty(),
+		awaitsSegment: r.cache.awaitsSegment(),
+		isInUse:       r.isInUse(now),
+		isSaturated:   r.hub.options.IsSaturated(),
+		provenAt:      r.getNewestProofTime(),
+	}
 }
 
-// selectSource subscribes to the first candidate without a recent failure, else to the one whose
-// failure is oldest. If every candidate has failed, it also asks the Locator.
+// selectSource subscribes to the best candidate. If every candidate has failed, it also asks the Locator.
 func (r *Replica) selectSource(now time.Time) {
 	if r.isOrigin || !r.isStarted() || r.isSuperseded() {
 		return
 	}
-	failedAt := r.upstream.failedAt
-	maps.DeleteFunc(failedAt, func(_ cluster.NodeID, at time.Time) bool { return now.Sub(at) > failureRetention })
-	var selected candidate
-	for _, next := range r.listCandidates() {
-		if at := failedAt[next.server]; now.Sub(at) >= sourceRetryDelay && (selected.server == "" || at.Before(failedAt[selected.server])) {
-			selected = next
-		}
-	}
-	if selected.server == "" || !failedAt[selected.server].IsZero() {
+	r.upstream.expireFailures(now)
+	selected, needsLookup := r.upstream.selectCandidate(r.listCandidates(), now)
+	if needsLookup {
 		r.refreshLocation(now)
 	}
 	r.setSource(selected, now)
@@ -106,12 +67,8 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		r.hub.sendUnsubscribe(u.source, r.key)
 	}
 	relay := r.encodeRelay(next)
-	u.source, u.ancestors = next.server, nil
-	u.responsive, u.current, u.fresher = alternative{}, alternative{}, alternative{}
-	u.subscribedAt, u.heardAt, u.progressAt = now, now, now
-	u.hasAnswered, u.isSourceSaturated, u.isLate, u.proposed = false, false, false, ""
+	u.beginSubscription(next.server, now)
 	if u.source != "" {
-		u.ancestors = []cluster.NodeID{u.source}
 		link := r.hub.getLink(u.source)
 		u.answerTimeout = timeouts.ComputeSourceAnswerTimeout(r.hub.estimateRoundTrip(u.source), link.isConnected())
 		link.sendControl(r.encodeSubscription(relay), true)
@@ -119,7 +76,7 @@ func (r *Replica) setSource(next candidate, now time.Time) {
 		r.sendPrefetch()
 		r.repeatFetches()
 		r.sendQuery(now)
-		if len(r.segments) == 0 {
+		if r.cache.isEmpty() {
 			r.scheduleCheck(u.answerTimeout)
 		}
 	}
@@ -134,25 +91,18 @@ func (r *Replica) requestProof() {
 }
 
 func (r *Replica) encodeSubscription(relay *replicapb.Relay) *replicapb.Control {
-	openNumber := r.open.GetNumber()
+	held := r.cache.getPartPosition()
 	return &replicapb.Control{
-		Stream: string(r.key), Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.getNewestNumber()}, Relay: relay,
-		OpenNumber: openNumber, OpenPartCount: uint32(len(r.open.getParts(openNumber))),
+		Stream: string(r.key), Kind: &replicapb.Control_SubscribeAfter{SubscribeAfter: r.cache.getNewestNumber()}, Relay: relay,
+		OpenNumber: held.number, OpenPartCount: uint32(held.count),
 	}
 }
 
 // recordFailure notes a failure of the current source.
 func (r *Replica) recordFailure(reason changeReason, now time.Time) {
-	u := &r.upstream
-	if u.failedAt == nil {
-		u.failedAt = make(map[cluster.NodeID]time.Time)
-	}
-	u.failedAt[u.source] = now
-	if reason == reasonStalled || reason == reasonSilent && len(r.segments) > 0 {
-		u.timeoutCount = min(u.timeoutCount+1, maxTimeoutCount)
-	}
+	r.upstream.recordFailure(reason, !r.cache.isEmpty(), now)
 	r.hub.metrics.sourceFailures.WithLabelValues(string(reason)).Inc()
-	r.hub.options.Logger.Debug("replica source failed", "stream", r.key, "source", u.source, "reason", reason)
+	r.hub.options.Logger.Debug("replica source failed", "stream", r.key, "source", r.upstream.source, "reason", reason)
 }
 
 func (r *Replica) replaceSource(next candidate, reason changeReason, now time.Time) {
@@ -201,24 +151,10 @@ func (r *Replica) applyRoute(received status, now time.Time) {
 	}
 }
 
-// computeTimeoutExtension returns the time that is added to each timeout of the subscription.
-func (r *Replica) computeTimeoutExtension() time.Duration {
-	extension := time.Duration(r.upstream.timeoutCount) * timeoutIncrement
-	if r.upstream.isSourceSaturated || r.hub.options.IsSaturated() {
-		return max(extension, saturationExtension)
-	}
-	return extension
-}
-
-// sharesSaturation reports whether this server and its source, which still answers, both lack CPU time.
-// That explains late proofs and segments, and the probes and lookups of all replicas would prolong it.
-func (r *Replica) sharesSaturation(now time.Time) bool {
-	return r.upstream.isSourceSaturated && now.Sub(r.upstream.heardAt) < timeouts.MaxProofAge && r.hub.options.IsSaturated()
-}
-
 // checkUpstream enforces the timeouts of the subscription.
 func (r *Replica) checkUpstream(now time.Time) {
 	u := &r.upstream
+	state := r.describeState(now)
 	switch {
 	case r.isSuperseded():
 		r.isOrigin = false
@@ -228,12 +164,10 @@ func (r *Replica) checkUpstream(now time.Time) {
 		r.fetchUnpublishedSegment(now)
 	case u.source == "":
 		r.selectSource(now)
-	case len(r.pendingProofs) > 0 && now.Sub(u.progressAt) > stallTimeout+r.computeTimeoutExtension() && !r.sharesSaturation(now):
-		r.failSource(u.source, reasonStalled, now)
-	case now.Sub(u.heardAt) > failureRetention:
-		r.failSource(u.source, reasonSilent, now) // No candidate answers, and the source may have lost the subscription.
-	case now.Sub(u.subscribedAt) > failureRetention:
-		u.timeoutCount, u.failedAt = 0, nil
+	default:
+		if reason := u.checkTimeouts(state, now); reason != "" {
+			r.failSource(u.source, reason, now)
+		}
 	}
-	r.checkAlternatives(now)
+	r.checkAlternatives(state, now)
 }

@@ -8,19 +8,12 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
-	"bitlark.example/bitlark/internal/timeouts"
 )
 
 const (
-	// warmUpInterval spaces the warm-ups of one server.
-	warmUpInterval = 500 * time.Millisecond
 	// A warm-up repeats a segment warmUpSegmentCount times, or until placement.MaxWarmUpBytes. The congestion window
 	// then holds the three segments of an HLS join.
 	warmUpSegmentCount = 4
-	// maxWarmUpLinkTime limits the warm-up of a small server to about its bandwidth-delay product.
-	maxWarmUpLinkTime = timeouts.PathAllowance / 2
-	// keepAliveInterval is well below the time after which an idle peer session ends.
-	keepAliveInterval = time.Minute
 )
 
 // gatewayWarmer keeps the connections from an origin to its gateways open and past TCP's slow start, so that

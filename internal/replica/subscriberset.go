@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// subscriber is another server that copies from this replica.
+type subscriber struct {
+	link         *link
+	subscribedAt time.Time
+	// newestNumber is the newest segment that the subscriber holds or was sent.
+	newestNumber uint64
+	parts        partPosition
+	// prefetchedNumbers were fetched at prefetchedAt because of needsPredecessors.
+	needsPredecessors bool
+	prefetchedNumbers []uint64
+	prefetchedAt      time.Time
+}
+
+// sendNewSegment reports whether the subscriber lacked sent. It omits the parts that the subscriber has.
+func (s *subscriber) sendNewSegment(key cluster.ReplicaKey, sent *segment.Segment) bool {
+	if sent.Number <= s.newestNumber {
+		return false
+	}
+	s.newestNumber = sent.Number
+	if s.parts.number == sent.Number {
+		s.link.sendRemainder(key, sent, s.parts.count)
+	} else {
+		s.link.sendSegment(key, sent)
+	}
+	return true
+}
+
+// sendNewParts sends the parts of open, which may be nil, that the subscriber lacks.
+func (s *subscriber) sendNewParts(key cluster.ReplicaKey, open *OpenSegment) {
+	number := open.GetNumber()
+	if number <= s.newestNumber || number < s.parts.number {
+		return
+	}
+	if number > s.parts.number {
+		s.parts = partPosition{number: number}
+	}
+	for ; s.parts.count < len(open.Parts); s.parts.count++ {
+		part := open.Parts[s.parts.count]
+		described := s.link.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt})
+		header := encodeSegment(key, described, s.link.getAnchor())
+		header.Part = encodePart(part.PartInfo)
+		s.link.sendPayload(header, part.Body)
+	}
+}
+
+// subscriberSet is the servers that copy from one replica. It keeps their share of Hub.GetCopyBps current.
+type subscriberSet struct {
+	hub  *Hub
+	key  cluster.ReplicaKey
+	byID map[cluster.NodeID]*subscriber
+	// bitrateBps is that of one subscription, and copyBps that of all.
+	bitrateBps, copyBps int64
+	statusSentAt        time.Time
+}
+
+func (s *subscriberSet) getCount() int { return len(s.byID) }
+
+// addSubscriber replaces an earlier subscription of the server id.
+func (s *subscriberSet) addSubscriber(id cluster.NodeID, afterNumber uint64, parts partPosition, now time.Time) *subscriber {
+	added := &subscriber{link: s.hub.getLink(id), subscribedAt: now, newestNumber: afterNumber, parts: parts}
+	s.byID[id] = added
+	s.updateCopyBps()
+	return added
+}
+
+func (s *subscriberSet) removeSubscriber(id cluster.NodeID) {
+	delete(s.byID, id)
+	s.updateCopyBps()
+}
+
+// rejectSubscriber makes the server id choose another source.
+func (s *subscriberSet) rejectSubscriber(id cluster.NodeID) {
+	s.removeSubscriber(id)
+	s.hub.getLink(id).sendControl(&replicapb.Control{Stream: string(s.key), Kind: &replicapb.Control_Reject{}}, true)
+}
+
+// rejectWaitingSubscribers applies startWaitTimeout to a replica that has not started.
+func (s *subscriberSet) rejectWaitingSubscribers(now time.Time) {
+	for id, waiting := range s.byID {
+		if now.Sub(waiting.subscribedAt) >= startWaitTimeout {
+			s.rejectSubscriber(id)
+		}
+	}
+}
+
+func (s *subscriberSet) forwardParts(open *OpenSegment) {
+	for _, target := range s.byID {
+		target.sendNewParts(s.key, open)
+	}
+}
+
+func (s *subscriberSet) setBitrate(bitrateBps int64) {
+	s.bitrateBps = bitrateBps
+	s.updateCopyBps()
+}
+
+func (s *subscriberSet) updateCopyBps() {
+	if copyBps := int64(len(s.byID)) * s.bitrateBps; copyBps != s.copyBps {
+		s.hub.metrics.copyBps.Add(float64(copyBps - s.copyBps))
+		s.hub.copyBps.Add(copyBps - s.copyBps)
+		s.copyBps = copyBps
+	}
+}
