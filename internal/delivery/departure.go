@@ -37,17 +37,17 @@ func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool
 // advanceDeparture decides whether the request is redirected to s.moveTarget. It requires s.slot.mu.
 func (s *Session) advanceDeparture() {
 	switch state := &s.slot.departure; {
-	case s.IsPlayer && s.Hops > 0 && s.moveTarget != "" && state.returnCount < maxReturnCount:
+	case s.Policy.KeepsToken && s.Hops > 0 && s.moveTarget != "" && state.returnCount < maxReturnCount:
 		// Another node has sent it here, which may be the target. The target is not abandoned, because the player may keep its URL.
 		s.slot.lease.CancelMove()
 		s.moveTarget = ""
 		state.returnCount++
-	case s.IsPlayer && s.moveTarget != "" && !s.BlockedAt.IsZero() && s.receivedAt.Sub(s.BlockedAt) > timeouts.ProofInterval:
+	case s.Policy.KeepsToken && s.moveTarget != "" && !s.BlockedAt.IsZero() && s.receivedAt.Sub(s.BlockedAt) > timeouts.ProofInterval:
 		// The player's timeout includes this wait, its handshake and the target's wait for a proof. BlockReload moves the next reload at once.
 		s.moveTarget, state.awaitsReloadUntil = "", s.receivedAt.Add(timeouts.SegmentDuration)
-	case s.IsPlayer && s.BlockedAt.IsZero() && s.receivedAt.Before(state.awaitsReloadUntil):
+	case s.Policy.KeepsToken && s.BlockedAt.IsZero() && s.receivedAt.Before(state.awaitsReloadUntil):
 		s.moveTarget = ""
-	case s.IsPlayer: // Its requests overlap, and some players send each one to their first server.
+	case s.Policy.KeepsToken: // Its requests overlap, and some players send each one to their first server.
 	case state.redirectedTo != "" && state.returnCount < maxReturnCount:
 		s.slot.lease.CancelMove()
 		s.moveTarget, s.abandonedTarget = "", state.redirectedTo
@@ -74,7 +74,7 @@ func (s *Session) completeMove() error {
 	s.slot.applyUpdate(func(moved *slot) { mayReturn = moved.departure.returnCount < maxReturnCount })
 	if redirect != nil && !mayReturn {
 		s.service.relocateViewer(s.slot.viewerID, s.moveTarget)
-		if !s.IsPlayer && s.Hops >= api.MaxHops {
+		if !s.Policy.KeepsToken && s.Hops >= api.MaxHops {
 			return s.newRefusal(causeFull).WithRetryAfter(timeouts.ResumeAllowance)
 		}
 	}

@@ -69,7 +69,7 @@ func (s *Session) newOfflineProblem() *api.Problem {
 // the viewer. It returns the zero Member unless the answer is another node.
 func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	request := s.newRouteRequest()
-	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.IsPlayer
+	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.Policy.KeepsToken
 	if s.hasSlot {
 		request.Kind = placement.ViewerMoving
 	} else if s.isResume() && s.claims.Server != request.EntryServer {

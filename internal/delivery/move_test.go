@@ -22,7 +22,7 @@ import (
 func (f *fixture) requestAsPlayer(signed string) (targets []cluster.NodeID, renewed string) {
 	f.t.Helper()
 	for server := cluster.NodeID("a"); len(targets) < 10; {
-		session, err := f.servers[server].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, Token: signed, IsPlayer: true})
+		session, err := f.servers[server].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, Token: signed, Policy: playerPolicy})
 		if err == nil {
 			defer session.Close()
 			return targets, session.SignToken()
@@ -62,7 +62,7 @@ func TestPlayerThatTheTargetOfItsMoveSendsBackIsServed(t *testing.T) {
 		_, signed := f.requestAsPlayer("")
 		source := f.servers["a"]
 		openSession := func(request SessionRequest) (redirect *Redirect) {
-			request.Stream, request.IsPlayer = testStream, true
+			request.Stream, request.Policy = testStream, playerPolicy
 			session, err := source.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
 			if redirect, _ = errors.AsType[*Redirect](err); err == nil {
 				session.CommitSlot()
@@ -95,7 +95,7 @@ func TestPlayerThatKeepsTheURLOfARedirectIsMoved(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		_, signed := f.requestAsPlayer("")
 		source, httpRequest := f.servers["a"], httptest.NewRequest(http.MethodGet, "/", nil)
-		reload := SessionRequest{Stream: testStream, IsPlayer: true, Token: signed, Hops: 1, FollowsStale: true}
+		reload := SessionRequest{Stream: testStream, Policy: playerPolicy, Token: signed, Hops: 1, FollowsStale: true}
 		session, err := source.OpenSession(httpRequest, reload)
 		if err != nil {
 			t.Fatal(err)

@@ -28,7 +28,7 @@ func measurePlayerRecovery(t *testing.T, playerCount int, stallDuration, repairD
 		var players sync.WaitGroup
 		for index := range playerCount {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
-			session, err := server.OpenSession(request, SessionRequest{Stream: testStream, IsPlayer: true})
+			session, err := server.OpenSession(request, SessionRequest{Stream: testStream, Policy: playerPolicy})
 			if err != nil {
 				t.Fatal(err)
 			}

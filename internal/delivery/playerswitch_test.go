@@ -13,11 +13,14 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
+// playerPolicy is that of package hls.
+var playerPolicy = ClientPolicy{KeepsToken: true, NamesContent: true, NeedsPredecessors: true}
+
 func TestPlayerWhoseSwitchIsRedirectedFollowsNoEarlierRaid(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.saveSegment("large", 20*testBitrateBps)
 		player, _ := f.joinPlayer(t, testStream)
-		request := SessionRequest{Stream: "large", Token: player.SignToken(), IsPlayer: true}
+		request := SessionRequest{Stream: "large", Token: player.SignToken(), Policy: playerPolicy}
 		f.joinViewers("a", 87)
 		f.setRouteTarget("b")
 		f.servers["b"].options.Raids.SetRaids(map[string]api.Raid{"large": {To: "other", SwitchAt: time.Now().Add(-2 * time.Second)}})
@@ -53,7 +56,7 @@ func TestSwitchThatTheTargetOfAForwardSendsBackIsAdmitted(t *testing.T) {
 		f.servers["b"].slots.updateBudget(func(budget *admission.Budget) { budget.SetDraining(true) })
 		f.setRouteTarget("a")
 
-		request := SessionRequest{Stream: "other", Token: signed, IsPlayer: true}
+		request := SessionRequest{Stream: "other", Token: signed, Policy: playerPolicy}
 		for _, step := range [][2]cluster.NodeID{{"a", "b"}, {"b", "a"}} {
 			_, err := f.servers[step[0]].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
 			redirect, isRedirect := errors.AsType[*Redirect](err)
@@ -78,7 +81,7 @@ func TestFullServerAsksWhetherAPlayersBroadcastHasEnded(t *testing.T) {
 		f.joinViewers("a", 88)
 		for _, needsLiveBroadcast := range []bool{true, false} {
 			f.takeRoutes()
-			request := SessionRequest{Stream: testStream, IsPlayer: true, NeedsLiveBroadcast: needsLiveBroadcast}
+			request := SessionRequest{Stream: testStream, Policy: playerPolicy, NeedsLiveBroadcast: needsLiveBroadcast}
 			_, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
 			if routes := f.takeRoutes(); err == nil || len(routes) != 1 || routes[0].AcceptsEnded == needsLiveBroadcast {
 				t.Errorf("%+v ended with %v after the lookups %+v, expected a refusal and AcceptsEnded = %t", request, err, routes, !needsLiveBroadcast)

@@ -47,7 +47,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 	for source := s.audience.replica; ; {
 		// The proof is read first, because it holds for any later snapshot.
 		proven := provenSnapshot{currentAt: source.GetCurrentAt(), Snapshot: source.GetSnapshot()}
-		if source.GetKey() != proven.Location.GetReplicaKey() && !s.IsPlayer && !s.isReservation { // It gets no further proof.
+		if source.GetKey() != proven.Location.GetReplicaKey() && !s.Policy.NamesContent && !s.isReservation { // It gets no further proof.
 			return proven, nil
 		}
 		now := time.Now()
@@ -90,7 +90,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 // the future needs evidence from after its arrival, because the clocks may have paused too.
 func (s *Session) getRequiredTime(isFirstBody bool) time.Time {
 	switch {
-	case s.IsPlayer || s.isReservation:
+	case s.Policy.NamesContent || s.isReservation:
 	case s.isResume() && s.service.options.Signer.IsFromFuture(s.claims, s.receivedAt):
 		return s.receivedAt
 	case isFirstBody:

@@ -27,8 +27,8 @@ type SessionRequest struct {
 	Hops int
 	// FollowsStale is true if the first of those redirects came from a stale replica.
 	FollowsStale bool
-	// IsPlayer is true for an HLS player.
-	IsPlayer bool
+	// Policy is that of the request's protocol.
+	Policy ClientPolicy
 	// NeedsLiveBroadcast is true for a player's request to which the window of an ended broadcast is no answer.
 	NeedsLiveBroadcast bool
 	// BlockedAt is when the request arrived, if it has waited in BlockReload, and otherwise zero.

@@ -83,7 +83,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	// It also knows whether a stream without a replica here is offline.
 	isHeld := reason == causeFull && request.Kind == placement.ViewerDisplaced
 	request.IsRefused = !mayRedirect && (isHeld || reason == causeFull && !service.options.Hub.HasReplica(s.resolveKey()))
-	request.AcceptsEnded = s.IsPlayer && !s.NeedsLiveBroadcast || s.after > 0
+	request.AcceptsEnded = s.Policy.NamesContent && !s.NeedsLiveBroadcast || s.after > 0
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {
@@ -128,7 +128,7 @@ func (s *Session) confirmOffline(ctx context.Context, request placement.RouteReq
 }
 
 func (s *Session) newRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: string(s.resolveKey()), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.IsPlayer}
+	request := placement.RouteRequest{Stream: string(s.resolveKey()), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.Policy.NeedsPredecessors}
 	if request.Kind != placement.ViewerNew {
 		request.ViewerID = s.claims.ViewerID
 	}

@@ -23,7 +23,7 @@ func TestPlayerKeepsItsSlotWhileItIsMadeToWait(t *testing.T) {
 	} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			server := f.servers["a"].Service
-			session, err := server.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, IsPlayer: true})
+			session, err := server.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, Policy: playerPolicy})
 			if err != nil {
 				t.Fatal(err)
 			}

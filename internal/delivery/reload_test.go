@@ -15,7 +15,7 @@ import (
 
 func (f *fixture) joinPlayer(t *testing.T, stream string) (session *Session, newestNumber uint64) {
 	t.Helper()
-	session, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: stream, IsPlayer: true})
+	session, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: stream, Policy: playerPolicy})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +94,7 @@ func TestAwaitedSegmentIsPacedOnlyBeforeItsPlaylist(t *testing.T) {
 func TestBlockedReloadOfAnEndedBroadcastEndsWithTheHoldTime(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		joined, number := f.joinPlayer(t, testStream)
-		viewer := SessionRequest{Stream: testStream, Token: joined.SignToken(), IsPlayer: true}
+		viewer := SessionRequest{Stream: testStream, Token: joined.SignToken(), Policy: playerPolicy}
 		f.endBroadcast()
 		time.Sleep(time.Millisecond)
 		startedAt := time.Now()
@@ -121,7 +121,7 @@ func TestPlayerIsMovedBeforeTheWaitOfAReload(t *testing.T) {
 		source := f.servers["a"]
 		claims, _ := source.options.Signer.VerifyToken(signed, time.Now())
 		isMoved := func(blockedAt time.Time) bool {
-			session, err := source.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, IsPlayer: true, Token: signed, BlockedAt: blockedAt})
+			session, err := source.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: testStream, Policy: playerPolicy, Token: signed, BlockedAt: blockedAt})
 			if err == nil {
 				session.Close()
 			}

@@ -44,7 +44,7 @@ func (s *Session) checkRenditionKnown(snapshot *replica.Snapshot) error {
 }
 
 // followRendition moves the attached slot to the requested rendition. If the rise to that does not fit, a request of
-// api.RouteLive gets the slot's rendition. An HLS player is refused, because its URL names the content.
+// api.RouteLive gets the slot's rendition. A client whose URL names the content is refused.
 func (s *Session) followRendition(ctx context.Context) error {
 	current := s.audience.replica
 	if hasRendition(current, s.Rendition) {
@@ -59,12 +59,12 @@ func (s *Session) followRendition(ctx context.Context) error {
 		source, err := s.service.options.Hub.AcquireRendition(ctx, s.Stream, s.Rendition)
 		if err == nil && table.changeRendition(s, source, isForced) {
 			return nil
-		} else if err != nil && (isForced || s.IsPlayer) {
+		} else if err != nil && (isForced || s.Policy.NamesContent) {
 			return causeStale
 		}
 	}
 	s.service.metrics.renditionChanges.WithLabelValues("denied").Inc()
-	if s.IsPlayer {
+	if s.Policy.NamesContent {
 		return ErrRiseDenied
 	}
 	_, selector := cluster.SplitReplicaKey(current.GetKey())

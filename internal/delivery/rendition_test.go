@@ -174,7 +174,7 @@ func TestSlotFreesTheDifferenceAndKeepsItsRenditionIfARiseDoesNotFit(t *testing.
 		link = b.receiveNext(b.receiveNext(setRendition(link, ""), "low"), "low")
 		parsed, _ := url.Parse(link)
 		_, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil),
-			SessionRequest{Stream: "ladder", Rendition: "high", Token: parsed.Query().Get(api.QueryToken), IsPlayer: true})
+			SessionRequest{Stream: "ladder", Rendition: "high", Token: parsed.Query().Get(api.QueryToken), Policy: playerPolicy})
 		if !errors.Is(err, ErrRiseDenied) {
 			t.Errorf("a player's rise returned %v, expected ErrRiseDenied", err)
 		}

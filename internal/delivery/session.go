@@ -125,12 +125,12 @@ func (s *Session) beginRequest(attached *slot) {
 	if s.isReservation {
 		attached.lease.BeginReservation()
 	} else {
-		if s.IsPlayer && s.Token != "" && s.Token == attached.departure.arrivalToken {
+		if s.Policy.KeepsToken && s.Token != "" && s.Token == attached.departure.arrivalToken {
 			s.Hops, s.FollowsStale = 0, false
 		}
 		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
 		s.advanceDeparture()
-		if s.IsPlayer && attached.firstServer == "" {
+		if s.Policy.KeepsToken && attached.firstServer == "" {
 			attached.firstServer = s.service.options.Self.ID
 		}
 	}
@@ -182,12 +182,12 @@ func (s *Session) GetRaidNotice() raid.Notice {
 func (s *Session) CommitSlot() {
 	s.slot.mu.Lock()
 	isSettled := s.slot.formerServer == "" && s.slot.lease.GetState(s.receivedAt) != admission.LeaseTentative
-	if s.IsPlayer && s.Hops > 0 {
+	if s.Policy.KeepsToken && s.Hops > 0 {
 		s.slot.departure.arrivalToken = s.Token
 	}
 	s.slot.mu.Unlock()
-	// An HLS player keeps its first token. Any other viewer with a token of another server has been there since its slot began.
-	hasReturned := !s.IsPlayer && s.claims.Server != "" && s.claims.Server != s.service.options.Self.ID
+	// A viewer that renews its token, and has one of another server, has been there since its slot began.
+	hasReturned := !s.Policy.KeepsToken && s.claims.Server != "" && s.claims.Server != s.service.options.Self.ID
 	if isSettled && !hasReturned {
 		return
 	}

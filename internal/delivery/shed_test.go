@@ -141,7 +141,7 @@ func TestPlayerWhoseSegmentGetsNoProcessorIsRedirectedInTime(t *testing.T) {
 		f := newFixtureWithCPUQueues(t, 1e9, 1, map[cluster.NodeID]*cpu.Queue{"a": cpuQueue})
 		f.setRouteTarget("b")
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
-		session, err := f.servers["a"].OpenSession(request, SessionRequest{Stream: testStream, IsPlayer: true})
+		session, err := f.servers["a"].OpenSession(request, SessionRequest{Stream: testStream, Policy: playerPolicy})
 		if err != nil {
 			t.Fatal(err)
 		}

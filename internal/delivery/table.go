@@ -74,7 +74,7 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 	inserted := &slot{viewerID: session.claims.ViewerID, stream: session.Stream, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
 	inserted.grantedBps = min(joined.getDeclaredBitrate(), inserted.bitrateBps)
 	// After a 204, the token of a switch names the new stream.
-	if session.claims.Stream != session.Stream || session.after == 0 && !session.IsPlayer && !session.isReservation {
+	if session.claims.Stream != session.Stream || session.after == 0 && !session.Policy.KeepsToken && !session.isReservation {
 		inserted.enteredAt = inserted.createdAt
 	}
 	var err error

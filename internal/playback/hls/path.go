@@ -113,7 +113,8 @@ func parseQueryNumber(query url.Values, name string, bitSize int) (number uint64
 func newSessionRequest(stream, signedToken, region string, query url.Values) delivery.SessionRequest {
 	hops := parseQueryNumber(query, api.QueryHops, 8)
 	return delivery.SessionRequest{
-		Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale), IsPlayer: true,
+		Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale),
+		Policy: delivery.ClientPolicy{KeepsToken: true, NamesContent: true, NeedsPredecessors: true},
 	}
 }
 
