@@ -61,20 +61,15 @@ func (s *Session) selectStandby(isRemote bool) cluster.Member {
 
 // leavePartition returns a *Redirect to a standby outside the partition of this server, or nil.
 func (s *Session) leavePartition(reason cause) *Redirect {
-	if s.Hops >= api.MaxHops || reason == causeAddressLimit || reason == causeFull && s.hasSlot {
-		return nil
-	}
 	detected := s.service.detectPartition()
-	if detected == partitionNone || detected == partitionRegion && reason != causeStale { // Its directory nodes know a server with room.
-		return nil
-	}
-	// After a stale server of this region, the partition is probably larger than either.
-	return s.redirectToStandby(detected == partitionRegion || s.FollowsStale)
-}
-
-func (s *Session) redirectToStandby(isRemote bool) *Redirect {
-	if standby := s.selectStandby(isRemote); standby.ID != "" && (!s.FollowsStale || standby.ID != s.claims.Server) {
-		return s.newRedirect(standby, api.RedirectReasonStale)
+	// In a partitioned region, the directory nodes still know a server with capacity.
+	isAffected := reason == causeStale || reason == causeFull && !s.hasSlot && detected == partitionServer
+	if detected != partitionNone && isAffected && s.Hops < api.MaxHops {
+		// After another stale server, the partition is probably larger than this one.
+		standby := s.selectStandby(detected == partitionRegion || s.FollowsStale)
+		if leadsBack := s.FollowsStale && standby.ID == s.claims.Server; standby.ID != "" && !leadsBack {
+			return s.newRedirect(standby, api.RedirectReasonStale)
+		}
 	}
 	return nil
 }

@@ -47,19 +47,20 @@ func (a *StandbyAudience) GetGroup(viewerID uint64) uint64 {
 }
 
 // SelectStandbys returns the servers at which the viewers of group resume: up to nearCount of region,
-// or of the nearest regions if that has too few, and then one of each of farCount further regions.
+// or of others if that has too few, and then one of each of farCount further regions. Shares orders all other regions,
+// so the viewers of a region's only server are divided like those of any failed region.
 func (a *StandbyAudience) SelectStandbys(roster *cluster.Roster, region string, group uint64, nearCount, farCount int) []cluster.Member {
 	selector := standbySelector{StandbyAudience: a, roster: roster, standbys: make([]cluster.Member, 0, nearCount+farCount)}
 	selector.key = mixHashes(mixHashes(xxh3.HashString(a.Location.Stream), xxh3.HashString(string(a.Server))), group)
 	// Each region has few such replicas, so however large the stream is, few groups go to one gateway.
 	selector.usesGateways = group == 0 && slices.Contains(selector.listGateways(region, func(cluster.Member) bool { return false }), a.Server)
-	nearestRegions := roster.ListNearestRegions(region)
-	for _, name := range append([]string{region}, nearestRegions...) {
+	otherRegions := a.Shares.sortRegions(roster.ListNearestRegions(region), selector.key)
+	for _, name := range append([]string{region}, otherRegions...) {
 		for len(selector.standbys) < nearCount && selector.addStandby(name, func(origin cluster.Member) bool { return origin.ID == a.Server }) {
 		}
 	}
 	expectedCount := len(selector.standbys) + farCount
-	for _, name := range a.Shares.sortRegions(nearestRegions, selector.key) {
+	for _, name := range otherRegions {
 		isUsed := slices.ContainsFunc(selector.standbys, func(standby cluster.Member) bool { return standby.Region == name })
 		if !isUsed && len(selector.standbys) < expectedCount {
 			selector.addStandby(name, func(origin cluster.Member) bool { return origin.Region == region })
