@@ -83,10 +83,14 @@ type Publisher struct {
 	*broadcastState
 	// rendition is empty except in the Publisher of a RenditionPublisher.
 	rendition string
+	// declared is the latest result of declareRenditions.
+	declared    segment.Renditions
+	declaredFor declarationInputs
 	// indexedBroadcastID is the broadcast to which nextIndex belongs.
 	indexedBroadcastID string
 	nextIndex          uint64
 	hedgeDelay         time.Duration
+	losses             routeLosses
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	// hasUnclosedSegment is true if the latest segment of PublishParts has no last part that can be saved.
@@ -192,8 +196,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		}
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
-			p.hedgeDelay = request.adaptHedgeDelay()
-			p.setUploadURLs(result.UploadURLs, request)
+			p.recordAcknowledgement(result, request)
 			return result.Number, nil
 		}
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
@@ -317,6 +320,15 @@ func isPlainURL(baseURL string) bool {
 	return !strings.HasPrefix(baseURL, "https://")
 }
 
+// recordAcknowledgement adapts the next uploads to the outcome of request.
+func (p *Publisher) recordAcknowledgement(result acknowledgement, request *hedgedRequest) {
+	if request.promoted == nil { // Otherwise the request's time is that of an earlier part.
+		p.hedgeDelay = request.adaptHedgeDelay()
+		p.losses.recordSuccess(request)
+	}
+	p.setUploadURLs(result.UploadURLs, request)
+}
+
 // setUploadURLs prefers the usable ones of uploadURLs, or else the node that has sent them. After a hedge, that node
 // follows the owner: its connection is open, and a new one may wait behind thousands of viewers.
 func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
@@ -358,6 +370,7 @@ func (p *Publisher) newRequest(method, broadcastPath string, hedgeDelay time.Dur
 func (p *Publisher) newUploadRequest(segment Segment, index uint64, deadline time.Time) *hedgedRequest {
 	request := p.newRequest(http.MethodPut, p.indexedBroadcastID+"/segments/"+strconv.FormatUint(index, 10), p.hedgeDelay)
 	request.body, request.deadline = segment.Body, deadline
+	request.isRouteLossy = p.losses.isLossy()
 	if segment.Duration != 0 {
 		request.header.Set(api.HeaderDuration, strconv.FormatFloat(segment.Duration.Seconds(), 'f', -1, 64))
 	}

@@ -66,6 +66,8 @@ type partedSegment struct {
 	partCount int
 	// hasDiscontinuity is true if the segment's first part must not wait for a predecessor.
 	hasDiscontinuity bool
+	// acknowledgedAt is the time of the latest acknowledgement of a part, or zero.
+	acknowledgedAt time.Time
 	// dropCause is set once a part of the segment is lost.
 	dropCause error
 }
@@ -92,7 +94,7 @@ type partUpload struct {
 
 // partWindow is the state of one call of PublishParts. Only its oldest upload, the head, is retried and hedged. Each later
 // one has a single attempt at the preferred node, and is sent again when the head has succeeded elsewhere or later. A failure
-// thus costs the requests of one upload, whatever the window holds.
+// thus costs the requests of one upload, whatever the window holds. On a lossy route (routeLosses), later ones are hedged too.
 type partWindow struct {
 	publisher    *Publisher
 	reportResult func(PartResult)
@@ -189,8 +191,11 @@ func (w *partWindow) startUploads(ctx context.Context) error {
 func (w *partWindow) startRequest(ctx context.Context, upload *partUpload, isHead bool) {
 	p := w.publisher
 	p.options.BitrateBps = max(p.options.BitrateBps, upload.BitrateBps)
-	request := p.newUploadRequest(upload.Segment, upload.segment.index, p.computeUploadDeadline(upload.CompletedAt))
+	// An acknowledged part is useless to viewers of whole segments without the rest, so that may exceed the backlog.
+	deadline := timing.GetLater(p.computeUploadDeadline(upload.CompletedAt), upload.segment.acknowledgedAt.Add(min(uploadIdleTimeout, p.options.MaxBacklog)))
+	request := p.newUploadRequest(upload.Segment, upload.segment.index, deadline)
 	request.path += "/parts/" + strconv.Itoa(upload.partIndex)
+	request.isPart = true
 	for name, isSet := range map[string]bool{
 		api.HeaderLastPart: upload.IsLast, api.HeaderIndependent: upload.IsIndependent,
 		api.HeaderDiscontinuity: upload.partIndex == 0 && upload.segment.hasDiscontinuity,
@@ -252,14 +257,14 @@ func (w *partWindow) resolveHead(ctx context.Context) error {
 	p, head := w.publisher, w.uploads[0]
 	request, err := head.request, head.err
 	if err == nil {
-		p.hedgeDelay = request.adaptHedgeDelay()
-		p.setUploadURLs(head.result.UploadURLs, request)
+		p.recordAcknowledgement(head.result, request)
+		head.segment.acknowledgedAt = time.Now()
 		w.finishHead(head.result.Number, nil)
 		for _, upload := range w.uploads {
 			if upload.request == nil {
 				break
 			}
-			if isDone := notify.IsClosed(upload.done); isDone && upload.err != nil || !isDone && request.final != request.first {
+			if isDone := notify.IsClosed(upload.done); isDone && upload.err != nil || !isDone && request.final != request.first && !upload.request.isRouteLossy {
 				upload.endRequest()
 			}
 		}

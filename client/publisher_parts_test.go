@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -27,6 +26,8 @@ type fakeLog struct {
 	saveTime time.Duration
 
 	mu sync.Mutex
+	// changed is closed and replaced by each save.
+	changed chan struct{}
 	// saved has "|" before a discontinuity, and the body of each part.
 	saved     []string
 	keys      map[string]bool
@@ -46,8 +47,11 @@ func (l *fakeLog) handleRequest(request *http.Request) (*http.Response, error) {
 	}
 	body, _ := io.ReadAll(request.Body)
 	for deadline := time.Now().Add(4 * time.Second); ; {
+		l.mu.Lock()
+		changed := l.changed
+		l.mu.Unlock()
 		problem, isFinal := l.savePart(request.Header, fields[5], index, part, string(body))
-		if !isFinal && time.Now().After(deadline) {
+		if !isFinal && !time.Now().Before(deadline) {
 			problem = api.NewProblem(http.StatusConflict, api.ProblemPredecessorMissing, "timeout")
 		}
 		switch {
@@ -55,8 +59,14 @@ func (l *fakeLog) handleRequest(request *http.Request) (*http.Response, error) {
 			return buildResponse(func(writer http.ResponseWriter) { api.WriteError(writer, problem) })
 		case isFinal && timing.SleepFor(request.Context(), l.saveTime):
 			return acknowledgeUpload(request)
-		case !timing.SleepFor(request.Context(), time.Millisecond):
-			return nil, request.Context().Err()
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+		case <-request.Context().Done():
+		}
+		if err := request.Context().Err(); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -77,6 +87,8 @@ func (l *fakeLog) savePart(header http.Header, broadcast string, index, part int
 	if !isStart && key != l.successor {
 		return nil, false
 	}
+	close(l.changed)
+	l.changed = make(chan struct{})
 	if isStart && len(l.saved) > 0 {
 		l.saved = append(l.saved, "|")
 	}
@@ -103,7 +115,7 @@ func publishParts(t *testing.T, count int, saveTime time.Duration, prepare func(
 }
 
 func publishPartsAt(t *testing.T, urls []string, count int, saveTime time.Duration, prepare func(run *partsRun, position int, part *Part)) *partsRun {
-	run := &partsRun{log: &fakeLog{saveTime: saveTime, keys: map[string]bool{}}}
+	run := &partsRun{log: &fakeLog{saveTime: saveTime, changed: make(chan struct{}), keys: map[string]bool{}}}
 	run.transport = &fakeTransport{nodes: map[string]fakeNode{"owner": run.log.handleRequest, "backup": run.log.handleRequest}}
 	publisher, err := NewPublisher(PublisherOptions{URLs: urls, Stream: "chess", Key: "secret", Transport: run.transport})
 	if err != nil {
@@ -192,27 +204,32 @@ func TestPartsFailOverWithTheRequestsOfOneUpload(t *testing.T) {
 }
 
 func TestPartsKeepUpBehindAProxyThatKeepsChoosingAPausedNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var requestCount atomic.Uint64
-		run := publishPartsAt(t, buildBaseURLs("owner"), 300, 20*time.Millisecond, func(run *partsRun, position int, _ *Part) {
-			if position == 2 {
-				run.transport.setNode("owner", func(request *http.Request) (*http.Response, error) {
-					if rand.New(rand.NewPCG(1, requestCount.Add(1))).IntN(2) == 0 {
-						return hangRequest(request)
+	const partCount, maxRequestsPerPart = 300, 4
+	for seed := range uint64(10) {
+		for _, saveTime := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
+			for _, urls := range [][]string{buildBaseURLs("owner"), buildBaseURLs("owner", "backup")} {
+				synctest.Test(t, func(t *testing.T) {
+					var requestCount atomic.Uint64
+					run := publishPartsAt(t, urls, partCount, saveTime, func(run *partsRun, position int, _ *Part) {
+						proxy := func(request *http.Request) (*http.Response, error) {
+							if rand.New(rand.NewPCG(seed, requestCount.Add(1))).IntN(2) == 0 {
+								return hangRequest(request)
+							}
+							return run.log.handleRequest(request)
+						}
+						if position == 2 {
+							run.transport.setNode("owner", proxy)
+							run.transport.setNode("backup", proxy)
+						}
+					})
+					if run.err != nil || len(run.failed) > 0 || requestCount.Load() > maxRequestsPerPart*partCount {
+						t.Errorf("seed %d, saves of %v at %v: %d requests, the dropped parts %v and the error %v; expected at most %d requests and no drop",
+							seed, saveTime, urls, requestCount.Load(), run.failed, run.err, maxRequestsPerPart*partCount)
 					}
-					return run.log.handleRequest(request)
 				})
 			}
-		})
-		if run.err != nil {
-			t.Fatal(run.err)
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if len(run.failed) > 0 {
-				t.Errorf("%d parts were dropped, expected none", len(run.failed))
-			}
-		})
-	})
+	}
 }
 
 func TestPartsContinueAfterARejection(t *testing.T) {
@@ -296,6 +313,16 @@ func TestPermanentRejectionEndsTheParts(t *testing.T) {
 		})
 		if !hasProblemType(run.err, api.ProblemUnauthorized) || !slices.Equal(run.failed, []string{"2"}) {
 			t.Errorf("error = %v with the failed parts %v, expected 401 for part 2", run.err, run.failed)
+		}
+	})
+}
+
+func TestSlowClusterDoesNotMakeTheRouteLossy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partCount = 100
+		run := publishPartsAt(t, buildBaseURLs("owner"), partCount, 2*time.Second, func(*partsRun, int, *Part) {})
+		if requestCount := len(run.transport.requests); run.err != nil || len(run.failed) > 0 || requestCount > partCount+partCount/4 {
+			t.Errorf("%d requests, the dropped parts %v and the error %v; expected about %d requests and no drop", requestCount, run.failed, run.err, partCount)
 		}
 	})
 }

@@ -83,8 +83,15 @@ func (p *Publisher) adoptIndex(index uint64) error {
 	return nil
 }
 
+// declarationInputs are the values on which the result of declareRenditions depends.
+type declarationInputs struct{ bitrateBps, maxBitrateBps int64 }
+
 // declareRenditions returns the list for an upload of p, whose own rendition may have reached bitrateBps.
 func (p *Publisher) declareRenditions(bitrateBps int64) segment.Renditions {
+	inputs := declarationInputs{bitrateBps, p.maxBitrateBps}
+	if inputs == p.declaredFor {
+		return p.declared
+	}
 	elements := p.renditions.ListRenditions()
 	for index, rendition := range elements {
 		if rendition.Name == p.rendition {
@@ -93,6 +100,7 @@ func (p *Publisher) declareRenditions(bitrateBps int64) segment.Renditions {
 			elements[index].BitrateBps = min(rendition.BitrateBps, p.maxBitrateBps)
 		}
 	}
-	declared, _ := segment.NewRenditions(elements) // Positive bitrates keep a list valid.
-	return declared
+	p.declared, _ = segment.NewRenditions(elements) // Positive bitrates keep a list valid.
+	p.declaredFor = inputs
+	return p.declared
 }

@@ -23,8 +23,7 @@ const (
 	maxUploadHedgeDelay = time.Second
 	// slowUploadHedgeDelay is the limit while the owner itself answers later than maxUploadHedgeDelay.
 	slowUploadHedgeDelay = 4 * time.Second
-	// firstHedgeTimeout is the time without progress after which a third attempt replaces the second.
-	// It doubles with each replacement.
+	// firstHedgeTimeout is the time without progress after which another attempt replaces a hedge.
 	firstHedgeTimeout = 2500 * time.Millisecond
 	// uploadIdleTimeout is the time without progress that ends a request after its deadline.
 	uploadIdleTimeout    = 5 * time.Second
@@ -36,7 +35,7 @@ const (
 )
 
 // hedgedRequest sends one idempotent request to several nodes until one gives a final response. At
-// most two attempts are in flight. The older is never given up for another, because a proxy or a
+// most getAttemptLimit attempts are in flight. The oldest is never given up for another, because a proxy or a
 // busy node may still be working on it.
 type hedgedRequest struct {
 	transport  http.RoundTripper
@@ -51,8 +50,11 @@ type hedgedRequest struct {
 	// deadline, unless zero, is the time after which no attempt starts. One that progresses continues.
 	deadline time.Time
 	// promoted, unless nil, is closed once the acknowledgement no longer waits for an earlier part. Until then the
-	// request has one attempt, whose failure is final.
+	// failure of an attempt is final.
 	promoted <-chan struct{}
+	// isRouteLossy is the result of routeLosses.isLossy at the start of the request. For a part it also becomes true
+	// when a hedge stalls: two attempts at a time would use up MaxBacklog with four losses in a row.
+	isRouteLossy, isPart bool
 
 	startedAt time.Time
 	nodes     []uploadNodeState
@@ -97,7 +99,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 			if time.Since(advancedAt) >= uploadIdleTimeout {
 				return acknowledgement{}, errors.Join(ErrSegmentDropped, r.lastErr)
 			}
-		} else if len(r.inFlight) < 2 && (r.promoted == nil || r.first == nil) {
+		} else if len(r.inFlight) < r.getAttemptLimit() {
 			nodeIndex, startAt := r.planAttempt()
 			if delay = min(delay, time.Until(startAt)); delay <= 0 {
 				exchanges.Go(r.addAttempt(ctx, nodeIndex, finished))
@@ -129,30 +131,49 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 	return acknowledgement{}, errors.Join(context.Cause(ctx), r.lastErr)
 }
 
-// reviewAttempts ends a second attempt that has stalled, or that takes the uplink from a first one
-// that has resumed. It returns the time of the latest progress of a body, or zero.
-func (r *hedgedRequest) reviewAttempts() time.Time {
-	if len(r.inFlight) == 0 {
-		return time.Time{}
+// getAttemptLimit returns how many attempts may be in flight.
+func (r *hedgedRequest) getAttemptLimit() int {
+	switch {
+	case r.isRouteLossy && r.promoted != nil:
+		return lossyWaitingAttemptLimit
+	case r.isRouteLossy:
+		return lossyAttemptLimit
+	case r.promoted != nil:
+		return 1
 	}
-	older := r.inFlight[0].pollProgress()
-	if len(r.inFlight) == 1 {
-		return older.advancedAt
+	return 2
+}
+
+// getHedgeTimeout doubles each time that all hedges have been replaced.
+func (r *hedgedRequest) getHedgeTimeout() time.Duration {
+	return firstHedgeTimeout << (r.timeoutCount / (r.getAttemptLimit() - 1))
+}
+
+// reviewAttempts ends the newest hedge if that takes the uplink from a first attempt that has resumed, and the oldest hedge
+// if that has stalled and no other can start. It returns the time of the latest progress of a body, or zero.
+func (r *hedgedRequest) reviewAttempts() (advancedAt time.Time) {
+	progress := make([]bodyProgress, len(r.inFlight))
+	for index, attempt := range r.inFlight {
+		progress[index] = attempt.pollProgress()
+		advancedAt = timing.GetLater(advancedAt, progress[index].advancedAt)
 	}
-	hedge := r.inFlight[1]
-	newer := hedge.pollProgress()
-	if len(r.body) > 0 && !newer.isRead && older.advancedAt.After(hedge.startedAt) {
-		r.abortAttempt(hedge)
-	} else if time.Since(hedge.getActivityTime()) >= firstHedgeTimeout<<r.timeoutCount {
+	if len(r.inFlight) < 2 {
+		return advancedAt
+	}
+	last, hedge := len(r.inFlight)-1, r.inFlight[1]
+	if len(r.body) > 0 && !progress[last].isRead && progress[0].advancedAt.After(r.inFlight[last].startedAt) {
+		r.abortAttempt(r.inFlight[last])
+	} else if r.promoted == nil && len(r.inFlight) == r.getAttemptLimit() && time.Since(hedge.getActivityTime()) >= r.getHedgeTimeout() {
 		r.timeoutCount++
+		r.isRouteLossy = r.isRouteLossy || r.isPart
 		r.abortAttempt(hedge)
 		r.recordFailure(hedge.nodeIndex, fmt.Errorf("%s: %w", r.baseURLs[hedge.nodeIndex], ErrStalled))
 	}
-	return timing.GetLater(older.advancedAt, newer.advancedAt)
+	return advancedAt
 }
 
 // planAttempt returns the first node with the fewest attempts, and when to try it. The node of the
-// attempt in flight is tried again only if there is no other: a new connection may reach another node
+// oldest attempt in flight is tried again only if there is no other: a new connection may reach another node
 // behind its name or its proxy.
 func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 	nodeIndex = -1
@@ -166,8 +187,12 @@ func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 		nodeIndex = 0
 	}
 	startAt = timing.GetLater(r.backoffEnd, r.nodes[nodeIndex].retryAt)
-	if len(r.inFlight) > 0 {
-		startAt = timing.GetLater(startAt, timing.GetLater(r.inFlight[0].getActivityTime(), r.startedAt).Add(r.hedgeDelay))
+	hedgeDelay := r.hedgeDelay
+	if r.isRouteLossy && r.isPart { // The window of parts must advance in real time.
+		hedgeDelay = minUploadHedgeDelay
+	}
+	for _, attempt := range r.inFlight {
+		startAt = timing.GetLater(startAt, timing.GetLater(attempt.getActivityTime(), r.startedAt).Add(hedgeDelay))
 	}
 	return nodeIndex, startAt
 }

@@ -79,6 +79,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [load-generator](load-generator.md): The load generator
 - [long-polls](long-polls.md): One long poll for each segment, or one streamed response
 - [loss-of-16-packets](loss-of-16-packets.md): A loss that the continuity counter hides
+- [lossy-upload-routes](lossy-upload-routes.md): Parts behind a proxy that keeps choosing a paused node
 - [low-latency-hls](low-latency-hls.md): Low-Latency HLS
 - [manual-by-reader](manual-by-reader.md): Which facts stand in the manual
 - [mass-resume](mass-resume.md): A mass resume on busy cores
