@@ -26,3 +26,21 @@ Two first attempts failed on real processes:
 The 8 s after a takeover were 6 s for an upload to find the new owner, plus 2 s. A heartbeat tries another server after 1 s, and its backoff is now at most 1 s, so an opened broadcast gets 3 s.
 In virtual time the wait fell from 7.99 s to at most 3 s. The cost: a competitor replaces an active encoder whose heartbeats miss the new owner for 3 s.
 Slots are [no longer admitted again](rise-in-bitrate.md) at a rise.
+
+## The first segment needs no etcd
+
+An outage of etcd between the opening and the first segment disconnected the accepted encoder. There were three causes, and real processes showed the second only after the first was fixed.
+
+| Cause | Rule |
+|---|---|
+| The first upload waited without a limit for the record with its bitrate | It waits 1 s, like any change of the bitrate. The holders publish the stream as live, with the renditions of its entries |
+| That record was a new epoch. Its seal needs only an answer of etcd from the last second, and stopped the broadcast if the swap then failed. So did every rise of the bitrate | The owner stores a declaration within the epoch, without a seal, and sends the record to the backup |
+| A directory node took the record for proof that the stream is offline | It routes the viewers of an opened stream, and the holders' proof decides between 404 and the segment |
+
+An end waits until the record shows the start, so both have their events. Each opened broadcast has one epoch fewer.
+
+**Cost.** A join between the opening and the first segment starts a replica before its 404. During an outage, viewers reserve the stream's previous bitrate, as they do after a rise.
+A replica that changes its source can see the previous bitrate of the same epoch until that source has the new one.
+
+**Tests.** `TestOpenedBroadcastSavesItsFirstSegmentDuringAMetadataOutage` was the expected failure. Its outage now begins at once instead of after 1 s, which includes the second cause.
+`TestBitrateRisesAsAMetadataOutageBegins`, and on real processes `TestOpenedBroadcastPlaysItsFirstSegmentsDuringAnEtcdOutage`.

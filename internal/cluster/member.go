@@ -94,7 +94,12 @@ type StreamLocation struct {
 	Live bool
 	// StartedAtMillis is the Unix time at which the live broadcast began. Only a directory node's watch of the records sets it.
 	StartedAtMillis int64
+	// AwaitsSegment is true if a broadcast is opened, and only the holders know whether it has saved a segment. The same watch sets it.
+	AwaitsSegment bool `json:"-"`
 }
+
+// IsOffline reports whether the record of l shows that no broadcast saves segments.
+func (l StreamLocation) IsOffline() bool { return !l.Live && !l.AwaitsSegment }
 
 // ErrStreamUnknown indicates that a stream is neither live nor in the window.
 var ErrStreamUnknown = errors.New("stream is offline or unknown")

@@ -275,7 +275,7 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 	f.streams[record.Stream] = struct{}{}
 	f.observer.SetStream(cluster.StreamLocation{
 		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps, Renditions: record.Renditions,
-		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis,
+		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis, AwaitsSegment: record.Live && record.AwaitsSegment,
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const longSegmentDuration = 8300 * time.Millisecond
@@ -181,6 +180,16 @@ func TestBitrateRisesDuringAMetadataOutage(t *testing.T) {
 	})
 }
 
+func TestBitrateRisesAsAMetadataOutageBegins(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		encoder := c.servers[0].connectEncoder(t)
+		encoder.expectPublished(t, 100, 100, 1)
+		c.metadata.setDownSince(time.Now())
+		encoder.expectPublished(t, 100, 4000, 2)
+	})
+}
+
 func TestOpenAfterAFailoverSucceedsSoonAfterTheEndOfItsPredecessor(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
@@ -201,17 +210,42 @@ func TestOpenedBroadcastSavesItsFirstSegmentDuringAMetadataOutage(t *testing.T) 
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		encoder := c.servers[0].connectEncoder(t)
-		time.Sleep(time.Second)
+		c.metadata.setDownSince(time.Now()) // The owner's last answer from etcd is recent enough for a seal.
+		for number := range uint64(3) {
+			startedAt := time.Now()
+			if encoder.expectPublished(t, 4000, 4000, number+1); time.Since(startedAt) > 1200*time.Millisecond {
+				t.Errorf("segment %d took %v, expected at most 1.2 s", number+1, time.Since(startedAt))
+			}
+			time.Sleep(longSegmentDuration)
+		}
+		owner, backup := c.getHolders()
+		for _, holder := range []*testServer{owner, backup} {
+			if _, proof := holder.origin.getState(); proof.NewestNumber != 3 || proof.Ended {
+				t.Errorf("proof of %s = %+v, expected a live stream with the number 3", holder.options.Self.ID, proof)
+			}
+		}
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(longSegmentDuration)
+		if location := c.metadata.getRecord(testStream).GetLocation(); !location.Live || location.BitrateBps != 4000 {
+			t.Errorf("location after the outage = %+v, expected a live one with 4000 bit/s", location)
+		}
+	})
+}
+
+func TestOpenedBroadcastIsLiveIfItsOwnerFailsBeforeTheRecordShowsItsFirstSegment(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		encoder := c.servers[0].connectEncoder(t)
 		c.metadata.setDownSince(time.Now())
 		time.Sleep(longSegmentDuration)
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		_, err := encoder.PublishSegment(ctx, client.Segment{Body: make([]byte, 4000), Duration: longSegmentDuration, BitrateBps: 4000})
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if err != nil {
-				t.Errorf("PublishSegment = %v, expected nil", err)
-			}
-		})
+		encoder.expectPublished(t, 4000, 4000, 1)
+		owner, _ := c.getHolders()
+		owner.stop()
+		c.metadata.setDownSince(time.Time{})
+		time.Sleep(longSegmentDuration)
+		if record := c.metadata.getRecord(testStream); !record.GetLocation().Live || record.Tail.Number != 1 {
+			t.Errorf("record after the failover = %+v, expected a live one with the tail 1", record)
+		}
 	})
 }
 

@@ -51,7 +51,7 @@ func (r *rpcServer) LocateStream(ctx context.Context, request *directorypb.Locat
 	}
 	sources := r.options.Policy.ChooseSources(time.Now(), r.random, location.Stream, cluster.NodeID(request.Server))
 	return &directorypb.LocateResponse{
-		Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources), EndConfirmed: !request.SkipConfirmation && err == nil && !location.Live,
+		Location: wire.EncodeLocation(*location), Sources: wire.ConvertIDs[string](sources), EndConfirmed: !request.SkipConfirmation && err == nil && location.IsOffline(),
 	}, nil
 }
 
@@ -108,7 +108,7 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 	response := &directorypb.RouteResponse{
 		Target: string(decision.Target), RetryNanoseconds: int64(decision.RetryAfter), RefusalDelayNanoseconds: int64(refusalDelay),
 	}
-	if decision.Target == "" && (location == nil || !location.Live) {
+	if decision.Target == "" && (location == nil || location.IsOffline()) {
 		response.StreamUnknown, response.StreamEnded, response.StreamUnconfirmed = isConfirmed && location == nil, isConfirmed && location != nil, !isConfirmed
 	}
 	for _, command := range decision.Commands {

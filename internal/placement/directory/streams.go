@@ -135,11 +135,11 @@ func (s *Service) checkNotTakenDown(stream, numberText string) error {
 	return nil
 }
 
-// checkRoutable returns nil if stream is live, or if it is in the window and acceptsEnded is true:
+// checkRoutable returns nil if stream may be live, or if it is in the window and acceptsEnded is true:
 // a viewer that resumes still needs the last segment and the 410, and one that rewinds the window.
 // after is the last segment of a viewer with a token, or 0.
 func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded bool, after uint64) error {
-	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (location.Live || acceptsEnded) }
+	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (!location.IsOffline() || acceptsEnded) }
 	if isRoutable(s.findLocation(stream)) {
 		return nil
 	}

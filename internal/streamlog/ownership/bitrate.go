@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 )
 
@@ -11,7 +13,7 @@ import (
 // precede the larger segments. Afterwards they are saved without it, so an outage of the metadata store stops no broadcast.
 const maxBitrateChangeDelay = time.Second
 
-// bitrateChange is a declared bitrate of the current broadcast that the owner stores with the next epoch. The zero value is none.
+// bitrateChange is a declared bitrate of the current broadcast that the record lacks. The zero value is none.
 type bitrateChange struct {
 	declaration
 	requestedAt time.Time
@@ -23,9 +25,13 @@ type declaration struct {
 	renditions segment.Renditions
 }
 
+func getRecordedDeclaration(record metadata.StreamRecord) declaration {
+	return declaration{record.BitrateBps, record.Renditions}
+}
+
 // getDeclaration returns that of the record, or its pending change.
 func (q *requestQueue) getDeclaration() declaration {
-	return cmp.Or(q.bitrateChange.declaration, declaration{q.stream.record.BitrateBps, q.stream.record.Renditions})
+	return cmp.Or(q.bitrateChange.declaration, getRecordedDeclaration(q.stream.record))
 }
 
 // declareStart returns the declaration with which request starts its broadcast.
@@ -71,5 +77,53 @@ func (q *requestQueue) awaitBitrateChange(upload *Request) bool {
 	if s.record.AwaitsSegment || (declared != current && q.startArrivalAt.Sub(now) < maxStartBurst/2*startInterval) {
 		*change = bitrateChange{declared, cmp.Or(change.requestedAt, now)}
 	}
-	return s.record.AwaitsSegment || (change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay)
+	return change.bitrateBps != 0 && now.Sub(change.requestedAt) < maxBitrateChangeDelay
+}
+
+// recordDeclaration stores the declaration within the epoch. A new epoch would need a seal, which stops the broadcast
+// if the metadata store fails before the swap.
+func (q *requestQueue) recordDeclaration() {
+	s := q.stream
+	if (q.bitrateChange.bitrateBps == 0 && !s.hasUnrecordedStart()) || s.role != roleOwner || !s.isOpen() || s.coordinator.transition != nil || !s.access.canSwap() {
+		return
+	}
+	next, declared := s.record, q.getDeclaration()
+	next.BitrateBps, next.Renditions, next.AwaitsSegment = declared.bitrateBps, declared.renditions, false
+	s.access.updateRecord(next)
+}
+
+// adoptDeclaration follows a change from previous to the current record within their epoch.
+func (q *requestQueue) adoptDeclaration(previous metadata.StreamRecord) {
+	s := q.stream
+	recorded := getRecordedDeclaration(s.record)
+	if recorded == q.bitrateChange.declaration && !s.record.AwaitsSegment {
+		q.bitrateChange = bitrateChange{}
+	}
+	isChanged := recorded != getRecordedDeclaration(previous)
+	if isChanged {
+		q.chargeBroadcastStart()
+	}
+	if s.role == roleOwner && (isChanged || s.record.AwaitsSegment != previous.AwaitsSegment) {
+		s.coordinator.sendRecordToBackup()
+	}
+}
+
+// hasUnrecordedStart reports whether an opened broadcast has saved an entry while its record still awaits the first one.
+func (s *stream) hasUnrecordedStart() bool {
+	return s.record.AwaitsSegment && s.hasSavedEntry()
+}
+
+// hasSavedEntry reports whether the tail belongs to the current broadcast.
+func (s *stream) hasSavedEntry() bool {
+	return s.record.BroadcastID != "" && s.tail.BroadcastID == s.record.BroadcastID
+}
+
+// getLocation returns the location of the record, with what only the saved entries of its broadcast may show: the start and the renditions.
+func (s *stream) getLocation() cluster.StreamLocation {
+	location := s.record.GetLocation()
+	if s.record.Live && s.hasSavedEntry() {
+		location.Live, location.Renditions = true, s.tail.Renditions.RaiseBitrates(s.record.Renditions)
+		location.BitrateBps = cmp.Or(location.Renditions.GetRendition(0).BitrateBps, location.BitrateBps)
+	}
+	return location
 }

@@ -58,7 +58,7 @@ func (co *coordinator) findReason() Reason {
 		return ReasonFailover
 	case s.role != roleNone && (!s.node.canHold() || co.mustSucceedOwner()):
 		return ReasonHandover
-	case s.sealReason == ReasonRetire || s.requests.findBroadcastChange() != nil || s.activity.isFinalEndDue() || (s.requests.bitrateChange.bitrateBps != 0 && s.appender.pending == nil):
+	case s.sealReason == ReasonRetire || s.requests.findBroadcastChange() != nil || s.activity.isFinalEndDue():
 		return ReasonBroadcast
 	case s.recoverer.resolution != nil && s.appender.pending == nil:
 		return ReasonResolve

@@ -83,7 +83,7 @@ func (d *failureDetector) handlePartnerRevision(revision int64) {
 	d.partnerRevision = max(d.partnerRevision, revision)
 	switch {
 	case s.role == roleOwner && s.record.PreviousForcedFailoverQuorum > 0 && d.partnerRevision < s.record.Revision:
-		s.coordinator.sendActivate(s.record.Backup.ID, &logpb.Activate{Revision: s.record.Revision, RecordJson: encodeRecord(s.record)})
+		s.coordinator.sendRecordToBackup()
 	case revision > s.record.Revision && s.access.swap == nil && !s.access.reading:
 		s.access.requestRead()
 	}

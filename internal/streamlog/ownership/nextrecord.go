@@ -53,6 +53,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	}
 
 	duration := next.Tail.Duration
+	next.AwaitsSegment = previous.AwaitsSegment && (previous.BroadcastID == "" || next.Tail.BroadcastID != previous.BroadcastID)
 	if change := s.requests.bitrateChange; change.bitrateBps != 0 {
 		next.BitrateBps, next.Renditions, next.AwaitsSegment = change.bitrateBps, change.renditions, false
 	}

@@ -138,6 +138,12 @@ func (co *coordinator) announceEpoch(record metadata.StreamRecord, attempt *swap
 	}
 }
 
+// sendRecordToBackup follows a change of the record within its epoch.
+func (co *coordinator) sendRecordToBackup() {
+	record := co.stream.record
+	co.sendActivate(record.Backup.ID, &logpb.Activate{Revision: record.Revision, RecordJson: encodeRecord(record)})
+}
+
 func (co *coordinator) sendActivate(to cluster.NodeID, activate *logpb.Activate) {
 	co.stream.sendMessage(to, &logpb.Message{Kind: &logpb.Message_Activate{Activate: activate}}, nil)
 }

@@ -44,7 +44,7 @@ func (d *failureDetector) publishRenditionProof(renditionIndex int, validAt time
 	if !isKnown {
 		return
 	}
-	location := s.record.GetLocation()
+	location := s.getLocation()
 	proof := segment.Proof{
 		RenditionRef: tail.RenditionRef,
 		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,

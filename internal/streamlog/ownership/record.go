@@ -29,7 +29,7 @@ type recordAccess struct {
 
 type swapAttempt struct {
 	startedAt time.Time
-	// reason is reasonNone for a change of the reserved limit.
+	// reason is reasonNone for a change within the epoch.
 	reason   Reason
 	previous metadata.StreamRecord
 	prepared []*candidate

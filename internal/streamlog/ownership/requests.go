@@ -409,9 +409,10 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 	return !isAboveMissing(s.tail)
 }
 
-// findBroadcastChange is findRequestedChange once the open segment is closed, which only its own broadcast can do.
+// findBroadcastChange is findRequestedChange once the open segment is closed, which only its own broadcast can do,
+// and the record shows that broadcast as started, so that the start has its event.
 func (q *requestQueue) findBroadcastChange() *Request {
-	if q.stream.hasOpenSegment() {
+	if q.stream.hasOpenSegment() || q.stream.hasUnrecordedStart() {
 		return nil
 	}
 	return q.findRequestedChange()

@@ -97,6 +97,7 @@ func (s *stream) advanceState() {
 	s.activity.updateReturnDeadline()
 	// One swap is in flight, so a new epoch precedes the changes within an epoch.
 	s.coordinator.advanceTransition()
+	s.requests.recordDeclaration()
 	s.appender.extendReservedLimit()
 	s.coordinator.replaceVoters()
 	s.appender.recordMaxDuration()
@@ -185,7 +186,10 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {
 		s.enterEpoch(previous)
-	} else if !slices.Equal(record.Voters, previous.Voters) {
+		return
+	}
+	s.requests.adoptDeclaration(previous)
+	if !slices.Equal(record.Voters, previous.Voters) {
 		s.detector.votes = pairVotes{}
 	}
 }
