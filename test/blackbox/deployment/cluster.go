@@ -41,9 +41,10 @@ type Cluster struct {
 	Nodes      []Node `json:"nodes"`
 	// CAFile holds the authority of the nodes' certificates. Without it, the system's authorities apply.
 	CAFile string `json:"ca_file"`
-	// RTMPURLs and SRTURLs are those of the ingresses.
-	RTMPURLs []string `json:"rtmp_urls"`
-	SRTURLs  []string `json:"srt_urls"`
+	// Ingresses are not in Nodes. RTMPURLs and SRTURLs have their order.
+	Ingresses []Node   `json:"-"`
+	RTMPURLs  []string `json:"rtmp_urls"`
+	SRTURLs   []string `json:"srt_urls"`
 	// PlaybackSecret is the first line of PlaybackSecretFile.
 	PlaybackSecretFile string `json:"playback_secret_file"`
 	PlaybackSecret     string `json:"-"`
@@ -58,7 +59,8 @@ func ReadCluster(path string) (*Cluster, error) {
 		return nil, err
 	}
 	// An ingress is a client of the API that this package checks.
-	cluster.Nodes = cluster.FilterNodes(func(node Node) bool { return node.Role != "ingress" })
+	cluster.Ingresses = cluster.ListNodes("ingress")
+	cluster.Nodes = cluster.ListOtherNodes(cluster.Ingresses)
 	if len(cluster.ListNodes(RoleDirectory)) == 0 {
 		return nil, fmt.Errorf("%s has no node with role %q", path, RoleDirectory)
 	}
@@ -106,6 +108,13 @@ func (c *Cluster) FilterNodes(isSelected func(Node) bool) []Node {
 // ListNodes returns the nodes with the role.
 func (c *Cluster) ListNodes(role string) []Node {
 	return c.FilterNodes(func(node Node) bool { return node.Role == role })
+}
+
+// ListOtherNodes returns the nodes of the cluster that are not in nodes.
+func (c *Cluster) ListOtherNodes(nodes []Node) []Node {
+	return c.FilterNodes(func(node Node) bool {
+		return !slices.ContainsFunc(nodes, func(excluded Node) bool { return excluded.ID == node.ID })
+	})
 }
 
 // FindNodeID returns the ID of the node that serves url, or "" if the URL is outside the cluster.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -48,7 +49,7 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 	if err != nil {
 		return nil, errors.Join(err, local.StopCluster())
 	}
-	for _, node := range local.Nodes {
+	for _, node := range slices.Concat(local.Nodes, local.Ingresses) {
 		local.processIDs[node.ID] = node.PID
 	}
 	return local, nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 )
@@ -44,13 +43,6 @@ func (l *Local) PartitionNodes(side, otherSide []Node) error {
 
 // HealPartition ends the partition.
 func (l *Local) HealPartition() error { return applyFirewallRules("flush chain ip blackbox partition") }
-
-// ListOtherNodes returns the nodes of the cluster that are not in nodes.
-func (c *Cluster) ListOtherNodes(nodes []Node) []Node {
-	return c.FilterNodes(func(node Node) bool {
-		return !slices.ContainsFunc(nodes, func(excluded Node) bool { return excluded.ID == node.ID })
-	})
-}
 
 func (l *Local) formatDropRule(callers, listeners []Node) string {
 	var marks, ports []string

@@ -19,6 +19,7 @@
 //   - kill- and pause- directories, etcd: All directory nodes of a region; etcd.
 //   - wipe-etcd, roll-back-etcd, each also with -in-restart: etcd returns empty, or with a copy from before a
 //     failover; alone, or in a restart of all nodes. bitlark etcd restore follows after 30 s.
+//   - pause-ingress: With --ingress, SIGSTOP for 1 to 17 s, during which its encoders reconnect elsewhere.
 //   - takedown: One more stream starts, and is taken down after 9 s while its clients keep trying.
 //   - drain, terminate: bitlark drain and then a wiped disk; SIGTERM.
 //   - rolling-restart: SIGTERM and restart of each node in turn. To test an upgrade, replace the file of --binary once

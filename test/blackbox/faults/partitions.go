@@ -17,7 +17,7 @@ func IsPartition(scenarioName string) bool { return strings.HasPrefix(scenarioNa
 
 // isolateNodes cuts the nodes off from all others, but not from each other.
 func (i *Injector) isolateNodes(ctx context.Context, nodes []deployment.Node) error {
-	return i.partitionNodes(ctx, "partition", nodes, nodes, i.cluster.ListOtherNodes(nodes))
+	return i.partitionNodes(ctx, "partition", nodes, i.cluster.ListOtherNodes(nodes))
 }
 
 // isolateRegion cuts off the servers and directory nodes of a server's region. etcd stays with the other regions.
@@ -27,14 +27,14 @@ func (i *Injector) isolateRegion(ctx context.Context, servers []deployment.Node)
 	}))
 }
 
-// separateHolders cuts only the link between two holders.
+// separateHolders cuts only the link between two holders. Only the backup counts as failing.
 func (i *Injector) separateHolders(ctx context.Context, holders []deployment.Node) error {
-	return i.partitionNodes(ctx, "partition-link", holders, holders[:backupIndex], holders[backupIndex:])
+	return i.partitionNodes(ctx, "partition-link", holders[backupIndex:], holders[:backupIndex])
 }
 
-func (i *Injector) partitionNodes(ctx context.Context, name string, failing, side, otherSide []deployment.Node) error {
+func (i *Injector) partitionNodes(ctx context.Context, name string, side, otherSide []deployment.Node) error {
 	durations := []time.Duration{i.drawDuration(1, 4), 10 * time.Second, 20 * time.Second, 30 * time.Second}
-	return i.recordFault(name, history.ScopePartition, failing,
+	return i.recordFault(name, history.ScopePartition, side,
 		func() error { return i.cluster.PartitionNodes(side, otherSide) },
 		func() error {
 			traffic.WaitForDuration(ctx, durations[i.random.IntN(len(durations))])

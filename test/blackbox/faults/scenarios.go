@@ -72,6 +72,7 @@ func listScenarios() map[string]scenario {
 		"lose-holders-in-save": interceptSave((*Injector).loseHoldersInSave),
 		"wipe-after-save":      interceptSave((*Injector).wipeHolderAfterSave),
 		"wipe-ended-holders":   (*Injector).wipeEndedHolders,
+		"pause-ingress":        (*Injector).pauseIngress,
 		"rolling-restart":      (*Injector).restartNodesInTurn,
 		"pause-holders": selectServers(ownerIndex, 2, func(i *Injector, ctx context.Context, holders []deployment.Node) error {
 			return i.pauseNodes(ctx, "pause-holders", history.ScopeHolders, holders)
@@ -157,6 +158,23 @@ func (i *Injector) pauseAndKillHolders(ctx context.Context, holders []deployment
 		func() error {
 			traffic.WaitForDuration(ctx, i.drawDuration(0, 20))
 			return i.cluster.SignalNodes(paused, syscall.SIGCONT)
+		})
+}
+
+// pauseIngress makes the encoders of a paused ingress reconnect elsewhere. It then resumes with their old connections and media.
+func (i *Injector) pauseIngress(ctx context.Context) error {
+	index, found := i.load.DrawIngress(i.random)
+	if !found {
+		return nil
+	}
+	ingresses := i.cluster.Ingresses[index : index+1]
+	return i.recordFault("pause-ingress", history.ScopeTransparent, ingresses,
+		func() error { return i.cluster.SignalNodes(ingresses, syscall.SIGSTOP) },
+		func() error {
+			traffic.WaitForDuration(ctx, i.drawDuration(1, 3))
+			i.load.ReconnectEncoders(index)
+			traffic.WaitForDuration(ctx, i.drawDuration(0, 14))
+			return i.cluster.SignalNodes(ingresses, syscall.SIGCONT)
 		})
 }
 

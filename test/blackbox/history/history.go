@@ -176,6 +176,7 @@ type History struct {
 	PartEvents    []*PartEvent    `json:"part_events,omitempty"`
 	AccessEvents  []*AccessEvent  `json:"access_events,omitempty"`
 	IngressEvents []*IngressEvent `json:"ingress_events,omitempty"`
+	FeedEvents    []FeedEvent     `json:"feed_events,omitempty"`
 	// ServerSlotCount is a server's capacity divided by the bitrate; 0 if it is unknown.
 	ServerSlotCount int `json:"server_slot_count,omitempty"`
 	// ControlStream, if set, has the encoder schedule of all other streams, and only fast viewers.

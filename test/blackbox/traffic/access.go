@@ -100,7 +100,7 @@ func (s *restrictedStream) runLifeCycle(ctx context.Context, random *rand.Rand) 
 		for WaitForDuration(ctx, rand.N(4*retiredProbeInterval)) {
 			s.requests.Go(func() {
 				url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/probe-%d/segments/0", s.drawNodeURL(), s.name, rand.Uint32())
-				s.sendRecorded(ctx, history.AccessEvent{Route: history.RouteUpload}, http.MethodPut, url, s.key, "segment")
+				s.sendStreamRequest(ctx, history.AccessEvent{Route: history.RouteUpload}, http.MethodPut, url, s.key, "segment")
 			})
 		}
 	})
@@ -161,7 +161,7 @@ func (s *restrictedStream) sendAdminCall(ctx context.Context, route string) bool
 		method, suffix, body = http.MethodDelete, "", ""
 	}
 	call := history.AccessEvent{Route: route, Exchange: history.Exchange{Kind: history.KindAdminCall}}
-	result := s.sendRecorded(ctx, call, method, s.orderDirectoryURLs("")[0]+"/v1/admin/streams/"+s.name+suffix, s.cluster.AdminToken, body)
+	result := s.sendStreamRequest(ctx, call, method, s.orderDirectoryURLs("")[0]+"/v1/admin/streams/"+s.name+suffix, s.cluster.AdminToken, body)
 	return result.Status/100 == 2 && result.Error == ""
 }
 
@@ -169,7 +169,7 @@ func (s *restrictedStream) sendAdminCall(ctx context.Context, route string) bool
 func (s *restrictedStream) followLinks(ctx context.Context) {
 	url := s.drawNodeURL() + "/v1/streams/" + s.name + "/live?parts=1"
 	for ctx.Err() == nil {
-		result := s.sendRecorded(ctx, history.AccessEvent{Route: "live", Credential: history.CredentialNone}, http.MethodGet, url, "", "")
+		result := s.sendStreamRequest(ctx, history.AccessEvent{Route: "live", Credential: history.CredentialNone}, http.MethodGet, url, "", "")
 		if result.Error == "" && result.Status < http.StatusBadRequest {
 			url = result.nextURL
 		} else if WaitForDuration(ctx, time.Second/2); result.Status != http.StatusForbidden {
@@ -208,7 +208,7 @@ func (s *restrictedStream) sendRandomProbe(ctx context.Context) {
 	for range 4 {
 		urlPath, _, _ := strings.Cut(url, "?")
 		probe := history.AccessEvent{Route: numberPattern.ReplaceAllString(path.Base(urlPath), "N$1"), Credential: credential}
-		result := s.sendRecorded(ctx, probe, http.MethodGet, url, "", "")
+		result := s.sendStreamRequest(ctx, probe, http.MethodGet, url, "", "")
 		if result.Status/100 != 3 {
 			if result.HasStatus(http.StatusOK) && (credential == history.CredentialNone || credential == history.CredentialValid) {
 				s.learnURL(url, result)
@@ -238,15 +238,20 @@ func (s *restrictedStream) learnURL(url string, result *response) {
 	}
 }
 
-// sendRecorded completes event with one exchange. A request that times out closes its connection.
-func (s *restrictedStream) sendRecorded(ctx context.Context, event history.AccessEvent, method, url, bearer, body string) *response {
+func (s *restrictedStream) sendStreamRequest(ctx context.Context, event history.AccessEvent, method, url, bearer, body string) *response {
+	event.Stream = s.name
+	return s.sendAccessRequest(ctx, event, method, url, bearer, body)
+}
+
+// sendAccessRequest completes event with one exchange. A request that times out closes its connection.
+func (l *Load) sendAccessRequest(ctx context.Context, event history.AccessEvent, method, url, bearer, body string) *response {
 	clientContext, timeout := ctx, fetchTimeout
 	if event.Kind == "" {
 		event.Kind, timeout = history.KindProbe, probeTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	event.Stream, event.Node, event.Client, event.StartedAt = s.name, s.cluster.FindNodeID(url), event.Route, s.getOffset()
+	event.Node, event.Client, event.StartedAt = l.cluster.FindNodeID(url), event.Route, l.getOffset()
 	result := &response{Exchange: &event.Exchange}
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err == nil && event.Node == "" {
@@ -257,25 +262,25 @@ func (s *restrictedStream) sendRecorded(ctx context.Context, event history.Acces
 		if bearer != "" {
 			request.Header.Set("Authorization", "Bearer "+bearer)
 		}
-		received, err = s.transport.RoundTrip(request)
+		received, err = l.transport.RoundTrip(request)
 	}
 	if err == nil {
 		defer received.Body.Close()
-		event.HeadersAt = s.getOffset()
+		event.HeadersAt = l.getOffset()
 		parseHeaders(result, received)
 		for buffer := make([]byte, 4<<10); err == nil; {
 			var byteCount int
 			if byteCount, err = received.Body.Read(buffer); byteCount > 0 {
-				result.body, event.LastByteAt = append(result.body, buffer[:byteCount]...), s.getOffset()
+				result.body, event.LastByteAt = append(result.body, buffer[:byteCount]...), l.getOffset()
 			}
 		}
 		if event.Status >= http.StatusBadRequest {
 			parseBody(result)
 		}
 	}
-	if event.FinishedAt = s.getOffset(); !errors.Is(err, io.EOF) {
+	if event.FinishedAt = l.getOffset(); !errors.Is(err, io.EOF) {
 		event.Error, event.Canceled = err.Error(), clientContext.Err() != nil
 	}
-	s.accessEvents.addEvent(event)
+	l.accessEvents.addEvent(event)
 	return result
 }

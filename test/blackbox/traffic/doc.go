@@ -34,13 +34,14 @@
 // of every part at the end. They do not check those viewers' freshness or admission.
 //
 // --ingress adds a stream over RTMP and one over SRT, and aims the faults at their servers too. ffmpeg sends H.264 whose
-// frames all differ, with AAC. It is killed every one to three minutes, and reconnects at a random ingress. Six Go
-// viewers watch each stream, and each segment that a listing of the window has is fetched twice.
+// frames all differ, with AAC. It is killed every one to three minutes, and reconnects at the next ingress. Six Go
+// viewers watch each stream, and each segment that a listing or a clip of the window has is fetched twice.
+// --multitrack-ffmpeg adds an RTMP stream with two video tracks, of which the second is checked.
 //
 // --access runs three streams at a time, in parts and two renditions, whose admin calls overlap the faults. Each becomes
 // private and public, and then gets a new key or is taken down. Until the end of the run, probes request its playback
 // routes, and the URLs in their responses, at random nodes: with a valid, an expired, a foreign or no signature.
-// Others upload with the revoked key.
+// Others upload with the revoked key. One client follows the event feed.
 //
 // # Adversaries
 //

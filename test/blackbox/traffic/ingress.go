@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/client"
@@ -101,37 +102,79 @@ func (l *Load) startIngressClients(ctx context.Context, stream *stream) {
 				l.watchIngressStream(ctx, history.Exchange{
 					Client: fmt.Sprintf("%s-%d.%d", stream.profile, index, sessionIndex), Stream: stream.name,
 					Region: l.listRegions()[index%len(l.listRegions())], UsesGoClient: true,
-				}, index%2 == 1)
+				}, stream.watchedRendition, index%2 == 1)
 			}
 		})
 	}
 }
 
-// runIngressEncoders kills ffmpeg every one to three minutes, and starts it again at a random ingress with the current frame.
+// ingressConnection is one run of ffmpeg.
+type ingressConnection struct {
+	ingressIndex int
+	killEncoder  context.CancelFunc
+}
+
+// progressWriter is called for each of ffmpeg's progress reports, which start once it has connected.
+type progressWriter func()
+
+func (w progressWriter) Write(report []byte) (int, error) {
+	w()
+	return len(report), nil
+}
+
+// DrawIngress returns the index of the ingress of a random encoder, if the load has one.
+func (l *Load) DrawIngress(random *rand.Rand) (index int, found bool) {
+	if !l.options.HasIngress {
+		return 0, false
+	}
+	return drawElement(random, l.ingressStreams).connection.Load().ingressIndex, true
+}
+
+// ReconnectEncoders kills the encoders of the ingress, which start again at the next one.
+func (l *Load) ReconnectEncoders(ingressIndex int) {
+	for _, stream := range l.ingressStreams {
+		if connection := stream.connection.Load(); connection.ingressIndex == ingressIndex {
+			connection.killEncoder()
+		}
+	}
+}
+
+// runIngressEncoders kills ffmpeg every one to three minutes, and starts it again at the next ingress with the current frame.
 func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 	random := l.newRandom(stream.profile)
-	for ; ctx.Err() == nil; WaitForDuration(ctx, keyframeInterval) {
-		format, url := "flv", drawElement(random, l.cluster.RTMPURLs)+"/"+stream.name+"."+stream.key
-		if stream.profile == "srt" {
-			format, url = "mpegts", drawElement(random, l.cluster.SRTURLs)+"?latency=2000000&connect_timeout=10000&streamid="+stream.name+"."+stream.key
+	for index := random.IntN(len(l.cluster.Ingresses)); ctx.Err() == nil; WaitForDuration(ctx, keyframeInterval) {
+		index = (index + 1) % len(l.cluster.Ingresses)
+		program, outputArguments := "ffmpeg", []string{"-f", "flv", l.cluster.RTMPURLs[index] + "/" + stream.name + "." + stream.key}
+		switch stream.profile {
+		case "srt":
+			outputArguments = []string{"-f", "mpegts", l.cluster.SRTURLs[index] + "?latency=2000000&connect_timeout=10000&streamid=" + stream.name + "." + stream.key}
+		case "multitrack":
+			program, outputArguments = l.options.MultitrackEncoder, append(strings.Fields("-map 0:v -map 0:v -map 0:a"), outputArguments...)
 		}
 		position := l.getOffset().Truncate(keyframeInterval) + keyframeInterval
 		connection := history.Exchange{
-			Kind: history.KindConnection, Client: "encoder-" + stream.name, Stream: stream.name, Index: uint64(position / history.FrameDuration), StartedAt: l.getOffset(),
+			Kind: history.KindConnection, Client: "encoder-" + stream.name, Stream: stream.name, Node: l.cluster.Ingresses[index].ID,
+			Index: uint64(position / history.FrameDuration), StartedAt: l.getOffset(),
 		}
 		encoderContext, cancel := context.WithTimeout(ctx, time.Minute+drawDuration(random, 2*time.Minute))
-		output, err := exec.CommandContext(encoderContext, "ffmpeg", "-v", "error", "-nostdin", "-re", "-ss", fmt.Sprint(position.Seconds()),
-			"-i", l.video.path, "-c", "copy", "-f", format, url).CombinedOutput()
-		connection.FinishedAt, connection.Canceled, connection.Error, connection.Detail = l.getOffset(), encoderContext.Err() != nil, fmt.Sprint(err), string(output)
+		stream.connection.Store(&ingressConnection{index, cancel})
+		inputArguments := []string{"-v", "error", "-nostdin", "-progress", "pipe:1", "-re", "-ss", fmt.Sprint(position.Seconds()), "-i", l.video.path, "-c", "copy"}
+		var output bytes.Buffer
+		encoder := exec.CommandContext(encoderContext, program, append(inputArguments, outputArguments...)...)
+		encoder.Stderr, encoder.Stdout = &output, progressWriter(sync.OnceFunc(func() { connection.HeadersAt = l.getOffset() }))
+		err := encoder.Run()
+		connection.FinishedAt, connection.Canceled, connection.Error, connection.Detail = l.getOffset(), encoderContext.Err() != nil, fmt.Sprint(err), output.String()
 		cancel()
 		l.ingressEvents.addEvent(history.IngressEvent{Exchange: connection})
 	}
 }
 
-func (l *Load) watchIngressStream(ctx context.Context, exchange history.Exchange, usesParts bool) {
+func (l *Load) watchIngressStream(ctx context.Context, exchange history.Exchange, rendition string, usesParts bool) {
 	transport := l.cluster.NewTransport()
 	defer transport.CloseIdleConnections()
-	options := client.ViewerOptions{DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: exchange.Stream, Region: exchange.Region, Transport: transport}
+	options := client.ViewerOptions{
+		DirectoryURLs: l.orderDirectoryURLs(exchange.Region), Stream: exchange.Stream, Region: exchange.Region, Rendition: rendition, Transport: transport,
+	}
 	if usesParts {
 		options.OnPart = func(client.PartialDelivery) {}
 	}
@@ -148,25 +191,54 @@ func (l *Load) watchIngressStream(ctx context.Context, exchange history.Exchange
 
 // archiveWindow fetches each segment when a listing of the window first has it, and again within its window.
 func (l *Load) archiveWindow(ctx context.Context, stream *stream) {
-	windowPath, requestContext := "/v1/streams/"+stream.name+"/segments", context.WithoutCancel(ctx)
+	requestContext := context.WithoutCancel(ctx)
 	fetchSegment := func(number uint64) {
 		fetch := history.Exchange{Kind: history.KindMediaFetch, Client: "archive-" + stream.name, Stream: stream.name, Number: number}
-		fetch, body := l.fetchBody(requestContext, fetch, fmt.Sprint(windowPath, "/", number))
+		fetch, body := l.fetchBody(requestContext, fetch, fmt.Sprint("/v1/streams/", stream.name, "/segments/", number, "?rendition=", stream.watchedRendition))
 		l.ingressEvents.addEvent(history.IngressEvent{Exchange: fetch, Frames: l.video.listFrames(body)})
 	}
 	for isActive := true; isActive; {
 		isActive = WaitForDuration(ctx, 2*time.Second)
-		var listing struct{ Segments []struct{ Number uint64 } }
-		_, body := l.fetchBody(requestContext, history.Exchange{}, windowPath)
-		_ = json.Unmarshal(body, &listing) // A later listing has the segments that a failed one lacks.
-		for _, segment := range listing.Segments {
-			if stream.addSegment(segment.Number) {
+		for _, number := range l.listWindowNumbers(requestContext, stream, isActive && rand.IntN(3) == 0) {
+			if stream.addSegment(number) {
 				l.requests.Go(func() {
-					fetchSegment(segment.Number)
+					fetchSegment(number)
 					WaitForDuration(ctx, rand.N(windowDuration-2*time.Minute))
-					fetchSegment(segment.Number)
+					fetchSegment(number)
 				})
 			}
 		}
 	}
+}
+
+// listWindowNumbers requests a listing or a clip, and records it if it is complete.
+func (l *Load) listWindowNumbers(ctx context.Context, stream *stream, usesClip bool) (numbers []uint64) {
+	path := "/v1/streams/" + stream.name + "/segments?rendition=" + stream.watchedRendition
+	if usesClip {
+		path = "/hls/" + stream.name + "/clip.m3u8?rendition=" + stream.watchedRendition + "&start=" + l.startTime.Add(-time.Minute).UTC().Format(time.RFC3339)
+	}
+	exchange, body := l.fetchBody(ctx, history.Exchange{Kind: history.KindListing, Client: path, Stream: stream.name}, path)
+	var listing struct {
+		Segments []struct {
+			Number uint64
+			Gap    bool
+		}
+		Complete bool
+	}
+	if !usesClip {
+		_ = json.Unmarshal(body, &listing) // A later listing has the segments that a failed one lacks.
+	} else if listing.Complete = exchange.Status == http.StatusOK; listing.Complete {
+		for _, entry := range parsePlaylist(string(body)).Entries {
+			numbers = append(numbers, entry.Number)
+		}
+	}
+	for _, segment := range listing.Segments {
+		if !segment.Gap {
+			numbers = append(numbers, segment.Number)
+		}
+	}
+	if listing.Complete || exchange.Status == http.StatusNotFound || exchange.Status == http.StatusGone {
+		l.ingressEvents.addEvent(history.IngressEvent{Exchange: exchange, Numbers: numbers})
+	}
+	return numbers
 }

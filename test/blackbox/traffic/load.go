@@ -40,6 +40,8 @@ type Options struct {
 	HasAccessChanges bool
 	// HasIngress adds a stream over RTMP and one over SRT, from ffmpeg.
 	HasIngress bool
+	// MultitrackEncoder is the path of ffmpeg 8 or later. With HasIngress it adds an RTMP stream with two video tracks.
+	MultitrackEncoder string
 	// Links is nil if no viewer's link can be limited.
 	Links *deployment.Links
 }
@@ -57,7 +59,9 @@ type Load struct {
 	video          *sourceVideo
 	ingressEvents  eventRecorder[history.IngressEvent]
 	accessEvents   eventRecorder[history.AccessEvent]
-	nodeURLs       []string // Servers and directories.
+	// feedEvents belongs to the goroutine of followFeed.
+	feedEvents []history.FeedEvent
+	nodeURLs   []string // Servers and directories.
 	// transport is shared by broadcasters and fetches; each viewer has its own.
 	transport *http.Transport
 	// clients joins the goroutines that end with the run, and requests those that complete one request.
@@ -98,6 +102,9 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 	}
 	if options.HasIngress {
 		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}}
+		if options.MultitrackEncoder != "" {
+			load.ingressStreams = append(load.ingressStreams, &stream{profile: "multitrack", watchedRendition: "64p-2"})
+		}
 		var err error
 		if load.video, err = encodeSourceVideo(ctx, options.Duration+time.Minute); err != nil {
 			return nil, err
@@ -179,13 +186,16 @@ func (l *Load) RunClients(ctx context.Context) *history.History {
 	for index := 0; l.options.HasAccessChanges && index < restrictedStreamCount; index++ {
 		l.clients.Go(func() { l.runRestrictedStreams(loadContext, fmt.Sprint("restricted-", index)) })
 	}
+	if l.options.HasAccessChanges {
+		l.clients.Go(func() { l.followFeed(loadContext) })
+	}
 	record.MaxTimerDelay = measureTimerDelay(loadContext)
 	l.clients.Wait()
 	l.requests.Wait()
 	l.fetchWindows(ctx)
 	l.fetchParts(ctx)
 	record.Exchanges, record.PartEvents = l.listExchanges(), l.parts.events
-	record.AccessEvents, record.IngressEvents = l.accessEvents.events, l.ingressEvents.events
+	record.AccessEvents, record.IngressEvents, record.FeedEvents = l.accessEvents.events, l.ingressEvents.events, l.feedEvents
 	return record
 }
 

@@ -3,6 +3,7 @@ package traffic
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,10 @@ type stream struct {
 	retriesForever bool
 	// renditions has one element without a name if a stream in parts has no renditions.
 	renditions []rendition
+	// watchedRendition is the one that the clients of a stream from an ingress request, or empty.
+	watchedRendition string
+	// connection is the current one of an encoder that sends to an ingress.
+	connection atomic.Pointer[ingressConnection]
 	// interceptions passes an upload from a stock publisher to InterceptUpload.
 	interceptions chan *InterceptedUpload
 

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"fmt"
 	"testing"
 
 	"bitlark.example/bitlark/test/blackbox/history"
@@ -28,6 +29,12 @@ func (f *accessFixture) addProbe(credential history.Credential, status int, fini
 func (f *accessFixture) addCall(route string, status int, finishedAt float64) *accessFixture {
 	f.addEvent(history.KindAdminCall, route, status, finishedAt)
 	return f
+}
+
+func (f *accessFixture) addFeed(types ...string) {
+	for _, eventType := range types {
+		f.FeedEvents = append(f.FeedEvents, history.FeedEvent{ID: fmt.Sprint(len(f.FeedEvents) % len(types)), Type: eventType, Stream: "show"})
+	}
 }
 
 func TestEachCheckOfAccessFindsItsViolation(t *testing.T) {
@@ -60,6 +67,13 @@ func TestEachCheckOfAccessFindsItsViolation(t *testing.T) {
 		"never private":  {"access/public-refused", func(f *accessFixture) { f.addProbe(none, 403, 5) }},
 		"still private":  {"access/public-refused", func(f *accessFixture) { f.addCall(history.RoutePublic, 204, 20).addProbe(none, 403, 27) }},
 		"takedown":       {"access/takedown-served", func(f *accessFixture) { f.addCall(history.RouteTakedown, 204, 20).addProbe(valid, 200, 26.2) }},
+		"events": {"", func(f *accessFixture) {
+			f.addCall(history.RouteTakedown, 204, 20).addFeed("broadcast.started", "broadcast.ended", "stream.taken_down")
+		}},
+		"lost event":              {"events/missing", func(f *accessFixture) { f.addCall(history.RouteTakedown, 204, 20).addFeed("broadcast.ended") }},
+		"two starts":              {"events/not-alternating", func(f *accessFixture) { f.addFeed("broadcast.started", "broadcast.started") }},
+		"repeated event":          {"events/repeated", func(f *accessFixture) { f.addFeed("raid.canceled"); f.addFeed("raid.canceled") }},
+		"reset without a restore": {"events/false-reset", func(f *accessFixture) { f.addFeed(history.FeedReset) }},
 		"revoked key": {"access/revoked-key-saved", func(f *accessFixture) {
 			f.addCall(history.RouteNewKey, 200, 20).addEvent(history.KindProbe, history.RouteUpload, 201, 20.2)
 		}},

@@ -40,6 +40,8 @@
 //     call-unconfirmed, route-never-served.
 //   - An ingress saves each frame once and in order, and marks each loss. While one holder runs, it loses no frame and
 //     keeps its encoder: ingress/*.
+//   - A clip, and a listing that is complete, omit no saved segment: window/wrong-listing.
+//   - The feed has each start and takedown once, starts and ends alternate, and only a restore resets it: events/*.
 //   - A competing broadcast does not replace a running one: api/busy-stream-replaced.
 //   - The Go client returns what the cluster sent, and drops no delivery: client/*.
 //   - Freshness, order and admission for HLS, whose playlists only move forward: hls/*.

@@ -39,6 +39,15 @@ func (v *validator) hasOutage(stream string, from, to time.Duration) bool {
 	})
 }
 
+// areHoldersUnreachable is hasOutage, or a partition in [from, to] that cuts off both holders of the stream.
+func (v *validator) areHoldersUnreachable(stream string, from, to time.Duration) bool {
+	return v.hasOutage(stream, from, to) ||
+		slices.ContainsFunc(v.listFaults(from, to, history.ScopePartition), func(fault history.Fault) bool {
+			_, isKnown := fault.Snapshot[stream]
+			return isKnown && cutsOffHolders(fault, stream)
+		})
+}
+
 // hasServerFault reports whether any server was failing or cut off in [from, to].
 func (v *validator) hasServerFault(from, to time.Duration) bool {
 	return len(v.listServerFaults(from, to)) > 0

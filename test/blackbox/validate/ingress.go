@@ -14,6 +14,8 @@ const (
 	unsavedTime = 15 * time.Second
 	// openTailTime is the end of a killed encoder's input that may be in its buffers, or in a segment that is not yet whole.
 	openTailTime = 6 * time.Second
+	// maxListedAge leaves a minute of the window for the time from a save to the first fetch.
+	maxListedAge = windowDuration - time.Minute
 )
 
 // validateIngress checks the streams that are published over RTMP or SRT, frame by frame.
@@ -26,7 +28,10 @@ func (v *validator) validateIngress() {
 		if e.Kind == history.KindMediaFetch {
 			v.validateMediaFetch(e, firstEvents[id])
 		}
-		if e.Kind == history.KindConnection || e.Status != http.StatusOK {
+		if e.Kind == history.KindListing {
+			v.validateListing(e, firstEvents)
+		}
+		if e.Kind == history.KindConnection || e.Kind == history.KindListing || e.Status != http.StatusOK {
 			continue
 		}
 		if firstEvents[id] == nil {
@@ -57,9 +62,20 @@ type streamFrame struct {
 func (v *validator) validateMediaFetch(e, first *history.IngressEvent) {
 	if first == nil || e.FinishedAt < first.FinishedAt+windowDuration {
 		isUnanswered := !e.HasStatus(http.StatusNotFound, http.StatusGone)
-		v.checkExcusable(e.HasStatus(http.StatusOK), isUnanswered && v.hasOutage(e.Stream, e.StartedAt, e.FinishedAt), "ingress/segment-lost", &e.Exchange,
+		v.checkExcusable(e.HasStatus(http.StatusOK), isUnanswered && v.areHoldersUnreachable(e.Stream, e.StartedAt, e.FinishedAt), "ingress/segment-lost", &e.Exchange,
 			"the window has listed number %d", e.Number)
 	}
+}
+
+// validateListing checks that a complete listing or a clip has each segment that a client had between freshnessBound and maxListedAge before.
+func (v *validator) validateListing(e *history.IngressEvent, firstEvents map[partID]*history.IngressEvent) {
+	var missing []uint64
+	for id, first := range firstEvents {
+		if id.stream == e.Stream && first.FinishedAt < e.StartedAt-freshnessBound && first.FinishedAt > e.FinishedAt-maxListedAge && !slices.Contains(e.Numbers, id.number) {
+			missing = append(missing, id.number)
+		}
+	}
+	v.checkCondition(len(missing) == 0 && slices.IsSorted(e.Numbers), "window/wrong-listing", &e.Exchange, "it lacks %v, or is not sorted", missing)
 }
 
 // validateFrames checks that a segment has consecutive frames of the encoder, which no other segment has.
@@ -85,12 +101,12 @@ func (v *validator) validateMediaOrder(previous, e *history.IngressEvent) {
 func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map[streamFrame]uint64) {
 	// Without etcd no broadcast starts, and the first frames wait for that.
 	isStarting := func(instant time.Duration) bool {
-		return instant < e.StartedAt+unsavedTime+openTailTime && v.hasFault(e.StartedAt, instant)
+		return instant < max(e.StartedAt, e.HeadersAt)+unsavedTime+openTailTime && v.hasFault(e.StartedAt, instant)
 	}
 	v.checkExcusable(e.Canceled, isStarting(e.FinishedAt) || v.mayStopSaves(e.Stream, e.FinishedAt-unsavedTime, e.FinishedAt), "ingress/disconnected", &e.Exchange, "a holder is running")
 	wasMissing := false
-	for position := 0; ; position++ {
-		sentAt := e.StartedAt + time.Duration(position)*history.FrameDuration
+	for position := 0; e.HeadersAt > 0; position++ {
+		sentAt := e.HeadersAt + time.Duration(position)*history.FrameDuration
 		if sentAt > e.FinishedAt-openTailTime {
 			return
 		}
@@ -106,6 +122,5 @@ func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map
 
 // mayStopSaves reports whether a fault in [from, to] has stopped or cut off both holders of the stream, or one together with etcd.
 func (v *validator) mayStopSaves(stream string, from, to time.Duration) bool {
-	return v.hasOutage(stream, v.findEtcdWaitStart(from, to), to) ||
-		slices.ContainsFunc(v.listFaults(from, to, history.ScopePartition), func(fault history.Fault) bool { return cutsOffHolders(fault, stream) })
+	return v.areHoldersUnreachable(stream, v.findEtcdWaitStart(from, to), to)
 }

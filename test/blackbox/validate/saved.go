@@ -25,7 +25,7 @@ func (v *validator) validateFetches() {
 			continue
 		}
 		v.checkCondition(!last.HasStatus(http.StatusNotFound, http.StatusGone), "saved/fetch-failed", last, "number %d is %v old", saved.number, age)
-		isExcused := v.hasOutage(first.Stream, first.StartedAt, last.FinishedAt) || !slices.ContainsFunc(attempts, v.reachesRunningNode)
+		isExcused := v.areHoldersUnreachable(first.Stream, first.StartedAt, last.FinishedAt) || !slices.ContainsFunc(attempts, v.reachesRunningNode)
 		v.checkExcusable(last.HasStatus(http.StatusOK, http.StatusNotFound, http.StatusGone), isExcused, "saved/fetch-unanswered", last,
 			"number %d, %v old: no answer in %d attempts and %v", saved.number, age, len(attempts), last.FinishedAt-first.StartedAt)
 		if !v.hasServerFault(first.StartedAt, last.FinishedAt) {

@@ -57,6 +57,7 @@ func ValidateHistory(record *history.History) *Report {
 	v.validateTakedowns()
 	v.validateParts()
 	v.validateAccess()
+	v.validateFeed()
 	v.validateIngress()
 	for _, calls := range v.groupByClient(history.KindPublishCall) {
 		v.validatePublishCalls(calls)
