@@ -197,19 +197,19 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, decided
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)
 	}
-	hasGap := p.after > 0 && p.body.Number > p.after+1
-	if hasGap {
+	hasSkipped := p.after > 0 && p.body.Number > p.after+1
+	if hasSkipped {
 		header[api.HeaderGap] = []string{strconv.FormatUint(p.after+1, 10) + "-" + strconv.FormatUint(p.body.Number-1, 10)}
 		p.service.metrics.gaps.Inc()
 	}
-	if hasGap || p.isResume() || p.skipsHold { // These headers have an earlier deadline than the body.
+	if hasSkipped || p.isResume() || p.skipsHold { // These headers have an earlier deadline than the body.
 		transfer.FlushAt = p.receivedAt
 	}
 	if decided.isOversized { // If it expires after its headers, the connection ends, and the viewer asks again.
 		transfer.Class, transfer.FlushAt = egress.ClassCatchUp, p.receivedAt
 		transfer.Deadline = timing.GetLater(p.choice.LatestStart, time.Now().Add(egress.MaxTimeoutDelay))
 	}
-	if hasGap || p.isDiscontinuous(&p.body.Info) || p.followsSwitch() {
+	if hasSkipped || p.isDiscontinuous(&p.body.Info) || p.followsSwitch() {
 		header[api.HeaderDiscontinuity] = []string{"1"}
 	}
 	p.recordShortSegment(p.body)

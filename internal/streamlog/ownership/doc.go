@@ -1,41 +1,44 @@
-// Package ownership is the deterministic core of ingest: it numbers the segments of each stream, saves
-// them on two servers, replaces failed servers, and repairs and expires the window. Requests, messages,
-// ticks and I/O completions go into a Node, and Effects come out. The package reads no clock and does no I/O.
+// Package ownership is the deterministic core of ingest: it numbers the segments of each stream, saves them on two
+// servers, replaces failed servers, and repairs and expires the window. Requests, messages, ticks and I/O completions
+// go into a Node, and Effects come out. The package reads no clock and does no I/O.
 //
 // # Model
 //
-// A process is a server ID and a boot ID. An epoch is one broadcast and one pair of processes, the holders:
-// the owner assigns numbers, and the backup stores the second copy. The stream's record in the metadata store
-// names the current epoch, and changes by compare-and-swap. A save needs both holders, and not the store.
+// A process is a server ID and a boot ID. An epoch is one broadcast and one pair of processes, the holders: the owner
+// assigns numbers, and the backup stores the second copy. The stream's record in the metadata store names the current
+// epoch, and changes by compare-and-swap. A save needs both holders, and not the store.
 //
-// Messages can be lost, delayed or repeated. A process can pause for any time, or restart with an empty or
-// old disk. Rosters can be outdated. The servers of one failure domain can fail together, and can have
-// duplicates: new processes with their IDs that start while the old ones still run.
+// Messages can be lost, delayed or repeated. A process can pause for any time, or restart with an empty or old disk.
+// Rosters can be outdated. The servers of one failure domain can fail together, and can have duplicates: new processes
+// with their IDs that start while the old ones still run.
 //
 // An epoch ends in one of two ways:
 //
 //   - A holder seals the epoch, copies the segment in flight to the next holders, and swaps the record
 //     (coordinator.go). Numbering continues without a gap, and no clock is involved.
-//   - Without a running holder, another server proves that the pair has stopped (stopproof.go), and
-//     continues above the reserved limit, the highest reserved number (recoverer.go). Unless both holders have
-//     reported their disks, that is a forced failover: the skipped numbers are an unresolved range (unresolved.go).
+//   - Without a running holder, another server proves that the pair has stopped (stopproof.go), and continues above the
+//     reserved limit, the highest reserved number (recoverer.go). Unless both holders have reported their disks, that
+//     is a forced failover: the skipped numbers are an unresolved range (unresolved.go).
 //
 // # Invariants
 //
 //  1. A number has one content. An epoch assigns each number once, and the ranges of epochs are disjoint.
-//  2. A segment is exposed only once it is durable on two servers. The owner writes first, and has one segment in flight.
-//  3. Only the memory of a running holder proves that a number below the reserved limit is unused. A restarted
-//     process has no role in an earlier epoch.
+//  2. A segment is exposed only once it is durable on two servers. The owner writes first, and has one segment in
+//     flight.
+//  3. Only the memory of a running holder proves that a number below the reserved limit is unused. A restarted process
+//     has no role in an earlier epoch.
 //  4. An upload has one number. While an unresolved range may contain the upload, its retry gets 503.
-//  5. At most one pair saves. A pair needs a holder's lease or a quorum of the record's voters (isolation.go).
-//     A forced failover needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each holder.
-//     Two restarts suffice only if one proves the end of its predecessor, or the record has no voter (duplicates.go).
+//  5. At most one pair saves. A pair needs a holder's lease or a quorum of the record's voters (isolation.go). A forced
+//     failover needs the expiry of both leases and an intersecting quorum (votes.go), or the restart or removal of each
+//     holder. Two restarts suffice only if one proves the end of its predecessor, or the record has no voter
+//     (duplicates.go).
 //  6. Silence, a refused connection and a single new process prove no stop. A timeout can start a sealed takeover,
 //     which is safe whether or not the partner runs.
-//  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go).
-//     In a cluster of one domain, each server counts as a domain.
+//  7. The holders are in two failure domains, and no domain has two voters (partners.go, voters.go). In a cluster of
+//     one domain, each server counts as a domain.
 //
-// With renditions, an entry has a section of each that advances (metadata.Multiplex, multiplexer.go). The invariants hold for each.
+// With renditions, an entry has a section of each that advances (metadata.Multiplex, multiplexer.go). The invariants
+// hold for each.
 //
 // # Structure
 //
@@ -58,32 +61,32 @@
 // # Entries
 //
 // An entry is one save: a whole segment, or consecutive parts of one, for each rendition. Entries have consecutive
-// positions, and no number exceeds its position. The reserved limit is one to two days ahead.
+// positions, and no number exceeds its position. The reserved limit is between half and all of reservedTime ahead.
 //
 // Any server forwards an upload to the owner, or becomes the owner of a stream without holders. Before its 201 the
-// owner syncs a commit marker, which shows after a restart that the entry is saved. The backup is one of the owner's six
-// partners in the three regions with the cheapest links (package backbone), or else any other server. In a cluster of
-// one failure domain, saves wait when another domain starts, until the backup has moved there.
+// owner syncs a commit marker, which shows after a restart that the entry is saved. The backup is one of the owner's
+// partnerCount partners in the partnerRegionCount regions with the cheapest links (package backbone), or else any other
+// server. In a cluster of one failure domain, saves wait when another domain starts, until the backup has moved there.
 //
 // A part waits for its predecessor. The next entry takes all waiting parts of the segment, so saves keep up with a
 // distant backup. A segment is open until an entry closes it with the digest. Each entry carries the hash state, so a
-// new owner needs no earlier part. A takeover continues it. A later index, the broadcast's end or 90 s without a part
-// close it with the saved parts, and the next segment has a discontinuity. A restart or forced failover abandons
-// (docs/reference/parts.md) it: viewers may have parts that no surviving disk shows, so closing it could give it two
-// contents.
+// new owner needs no earlier part. A takeover continues it. A later index, the broadcast's end or broadcastTimeout
+// without a part close it with the saved parts, and the next segment has a discontinuity. A restart or forced failover
+// abandons it (docs/reference/parts.md): viewers may have parts that no surviving disk shows, so closing it could give
+// it two contents.
 //
 // An entry has at most one section of each rendition: a whole segment, consecutive parts, an early close, or a gap
-// (docs/reference/renditions.md). Its sections may have different numbers, so no rendition waits for another. The
-// first rendition that begins a number decides its discontinuity and date, and the number is pending until all have
-// closed it. Each entry also has the newest state of every rendition and of the pending numbers. So the tail alone
-// lets a new owner continue, and a pending number ends like an open segment.
+// (docs/reference/renditions.md). Its sections may have different numbers, so no rendition waits for another. The first
+// rendition that begins a number decides its discontinuity and date, and the number is pending until all have closed
+// it. Each entry also has the newest state of every rendition and of the pending numbers. So the tail alone lets a new
+// owner continue, and a pending number ends like an open segment.
 //
 // A reader selects a rendition by name. A broadcast that lacks the name gives its default, so every name has every
 // number. A number expires with its last section, and a read reads whole entries.
 //
 // A stall of all uploads, or a takeover, restarts the timeout after which a missing section becomes a gap. The reserved
-// limit is at most 100,000 positions ahead. With parts or renditions it is 2 million, from the first segment that
-// closes 10 s after the epoch's start.
+// limit is at most maxReservedCount positions ahead. With parts or renditions it is maxPartReservedCount, from the
+// first segment that closes partReservationDelay after the epoch's start.
 //
 // # Takeover
 //
@@ -94,18 +97,18 @@
 //  3. Copy the entry in flight to both new holders.
 //  4. Swap the record. One of several competing takeovers wins, and exposes that entry.
 //
-// The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces an unresponsive partner only
-// after that partner's 10 s lease. After a failed write, it refuses streams for 5 to 60 s.
+// The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces an unresponsive partner
+// only after that partner's etcd lease. After a failed write, it refuses streams for minDiskBackoff to maxDiskBackoff.
 //
 // An outage of etcd between the seal and the swap stops the stream until that outage ends. These events start an epoch:
 //
-//   - failover: The partner is silent for 1 to 3 s (0.3 s after its connection closes), has restarted, or leaves a save
-//     unanswered for 10 s. At most once a minute, also if saves are 3 s behind real time, or the owner leaves forwarded
-//     uploads unanswered for 4.5 s.
-//   - handover: A drain, a failed write, disk I/O of 5 s, lag from the owner's disk, or an owner that needs a new epoch
-//     and has not reached etcd for 7 s.
-//   - broadcast: A broadcast starts, is deleted, gets its EXT-X-ENDLIST, or has not uploaded for 90 s. A failure that
-//     may have blocked uploads postpones that timeout.
+//   - failover: The partner does not answer for silenceTimeout and up to maxDamping (reconnectGrace after its
+//     connection closes), has restarted, or leaves a save unanswered for appendTimeout. At most once a minute, also if
+//     saves are maxAppendLag behind real time, or the owner leaves forwarded uploads unanswered beyond their deadline.
+//   - handover: A drain, a failed write, disk I/O that takes writeTimeout, lag from the owner's disk, or an owner that
+//     needs a new epoch and has not reached etcd for isolationTimeout.
+//   - broadcast: A broadcast starts, is deleted, gets its EXT-X-ENDLIST, or has not uploaded for broadcastTimeout. A
+//     failure that may have blocked uploads postpones that timeout.
 //   - rebalance: The backup can leave the owner's failure domain or region, or a voter has voted for a forced failover
 //     that did not happen.
 //   - retire: The last segment of an ended broadcast has expired.
@@ -114,26 +117,28 @@
 //
 // Any request for a stream without a running holder, or a scan after a change of membership, starts a recovery.
 //
-//   - Members: Up to six other servers, one for each failure domain. At least half are outside the holders' regions and
-//     domains, if two domains run there.
-//   - Quorum for a forced failover: Half of the voters, and at least two. A vote is final, and comes 10 s after that voter's
-//     start and its last vote for the pair.
-//   - Quorum for the pair: One more than the rest: 4 of 6, 3 of 4 or 5, 2 of 3, 1 of 2. With fewer than two voters,
-//     none.
-//   - Single voter: Permits no forced failover over unresponsive holders. New processes of both holders need its vote, and its
-//     refusal makes a holder seal the epoch.
-//   - Removed voters: Each counts as a vote for a forced failover.
-//   - Restarted voters: Vote only for a forced failover. One such vote is discounted, as it may be a duplicate's.
-//   - Replacement: 1 to 2 s after a quorum has lost its last spare, otherwise within two minutes. A forced failover needs both
-//     sets until the backup knows the new one.
+// The voters are up to maxVoters other servers, one for each failure domain. At least half are outside the holders'
+// regions and domains, if two domains run there.
+//
+//   - A forced failover needs half of the voters, and at least minForcedFailoverQuorum. Such a vote is final, and comes
+//     forcedFailoverDelay after that voter's start and its last vote for the pair.
+//   - The pair needs one more than the rest: 4 of 6, 3 of 4 or 5, 2 of 3, 1 of 2. Fewer than two voters have no such
+//     quorum.
+//   - A single voter permits no forced failover over unresponsive holders. New processes of both holders need its vote,
+//     and its refusal makes a holder seal the epoch.
+//   - A removed voter counts as a vote for a forced failover.
+//   - A restarted voter votes only for a forced failover. One such vote is discounted, as it may be a duplicate's.
+//   - The owner replaces the voters one or two voterRenewalDelay after a quorum has lost its last spare, and otherwise
+//     one or two rebalanceDelay after a loss. A forced failover needs both sets until the backup knows the new one.
 //
 // # Unresolved ranges
 //
-// The positions that a forced failover skips are an unresolved range, and the former holders are its unreported holders. Each unreported holder's
-// newest entry starts a resolve epoch, which closes the range up to it. One disk may be rolled back, so only the
-// second answer shows that the rest is unused. Two empty disks show nothing, nor does a disk with a failed write.
+// The positions that a forced failover skips are an unresolved range. Each former holder is unreported until it has
+// sent its newest entry, which starts a resolve epoch, which closes the range up to it. One disk may be rolled back, so
+// only the second answer shows that the rest is unused. Two empty disks show nothing, nor does a disk with a failed
+// write.
 //
-// A range is resolved after both answers, or after 315 s. Requests get these responses:
+// A range is resolved after both answers, or after Retention. Requests get these responses:
 //
 //   - A retry of a reported upload, or of the last assigned one, gets 200 within the window.
 //   - Any other upload of that broadcast gets 503 broadcast-interrupted, and 409 broadcast-ended once the range is
@@ -142,9 +147,9 @@
 //   - A join gets 503 until a new broadcast has a whole segment. Once the range is resolved it is served, or gets 404
 //     if the range has expired.
 //
-// Before it writes a whole segment, the owner sends its number and digest to four observers in different regions, which
-// keep them in memory for 630 s (assignment.go). That is the last assigned upload. Parts and renditions have no
-// observers.
+// Before it writes a whole segment, the owner sends its number and digest to observers in observerRegionCount regions,
+// which keep them in memory for assignmentLifetime (assignment.go). That is the last assigned upload. Parts and
+// renditions have no observers.
 //
 // # Freshness proofs
 //
@@ -154,20 +159,21 @@
 //
 // # The window
 //
-//   - Retention is 315 s on the monotonic clock, from a segment's last entry. A retry (up to twice the time), a
+//   - Retention is measured on the monotonic clock, from a segment's last entry. A retry (up to twice the time), a
 //     restart and a resolution start it again. A backup follows its owner.
-//   - A listed segment stays until 10 s after the save that removes it from HLS playlists (docs/play/hls.md), or until
-//     the newest segment expires.
-//   - Reads ask the nearer holder, after 400 ms the other, then former holders, and answer within 2.5 s. A fetch whose
-//     body is later gets a 307 to a holder. A 404 needs proof from both holders or a current record.
+//   - A listed segment stays until unlistedFetchTime after the save that removes it from HLS playlists
+//     (docs/play/hls.md), or until the newest segment expires.
+//   - Reads ask the nearer holder, after a hedge delay the other, then former holders, and answer within
+//     timeouts.HeaderDeadline. A fetch whose body is later gets a 307 to a holder. A 404 needs proof from both holders
+//     or a current record.
 //   - Repair fetches the entries that a holder lacks or cannot read from its partner or a former holder, newest first,
 //     with a reserved share of the link.
-//   - An interim copy replaces the repair if no epoch has replaced a lost holder for 15 s, as without etcd. Another
-//     server fetches the saved entries, and readers find it by windows/.
-//   - A drain ends once both holders of every stream list every entry of this server, and it has reported as a
-//     unreported holder.
+//   - An interim copy replaces the repair if no epoch has replaced a lost holder for interimCopyDelay, as without etcd.
+//     Another server fetches the saved entries, and readers find it by windows/.
+//   - A drain ends once both holders of every stream list every entry of this server, and it is no unreported holder of
+//     a range.
 //
-// A segment that expired in the last 0.5 s before both holders crashed can answer 503 instead of 410 for 315 s.
+// A segment that expired just before both holders crashed can answer 503 instead of 410 for another Retention.
 //
 // # Tests
 //
