@@ -64,9 +64,8 @@ func (i *Injector) Run(ctx context.Context) ([]result.Fault, error) {
 		isFault := plan.HasNodeTarget(event) || event.Type == workload.EventLinkDelay
 		if isFault && event.At > clock.GetElapsed() { // A host that rejoins skips past events.
 			events.Go(func() {
-				i.recordFault(result.Fault{
-					Event: index, Start: event.At, End: event.At + max(event.For, event.RestartAfter), Snapshot: i.takeSnapshot(ctx, clock, event.At),
-				})
+				end := event.At + max(event.For, event.RestartAfter)
+				i.recordFault(result.Fault{Event: index, Start: event.At, End: end, Snapshot: i.takeSnapshot(ctx, clock, event.At, end)})
 			})
 			events.Go(func() {
 				if err := i.runEvent(ctx, clock, index); err != nil {
