@@ -93,3 +93,8 @@ None of those grows further with the fleet, but a tenth of the fleet is too smal
 
 The runs above leave one question that a single machine cannot answer: are the violations at a tenth of the scale those of the hosts, or a regression since 61c0118?
 The lab of each commit runs `full-scale-host-lost` at scale 0.1 at the same time, on 40 hosts of 6 cores each. If the results differ, the two groups exchange their hosts.
+
+## Power failures with full-size segments
+
+One machine cannot drop a disk's unsynced writes, and its partitions and delays are emulated. Do the promises hold for 1.5 MB segments, parts and renditions on separate machines, through power failures and with packet loss?
+Nine hosts of 2 cores form three regions, 60 to 100 ms apart, and a tenth runs `blackbox record --parts --bitrate-bps 6000000 --seed 4301` at 20 ms. Every path loses 0.1% of its packets.
