@@ -94,6 +94,31 @@ None of those grows further with the fleet, but a tenth of the fleet is too smal
 The runs above leave one question that a single machine cannot answer: are the violations at a tenth of the scale those of the hosts, or a regression since 61c0118?
 The lab of each commit runs `full-scale-host-lost` at scale 0.1 at the same time, on 40 hosts of 6 cores each. If the results differ, the two groups exchange their hosts.
 
+Measured with seed 1, `--interleave-regions --coalesce-responses --segment-bytes 300`, on the same 80 hosts, for 136 core-hours. Runs with one letter ran at the same time. "Polling" is explained below.
+
+| | Commit | Workload, scale | Hosts x cores | Stolen cores: mean; worst host | From outside | Violations | Result |
+|---|---|---|---|---|---|---|---|
+| A | 61c0118 | `full-scale-host-lost`, 0.1 | Odd 40 x 6 | 0.6; 2.0 | 59%; 75% | 533; invalid | Raid p99 474 and 592 |
+| A | 7eda48e | The same | Even 40 x 6 | 0.6; 2.5 | The same | 12,139; invalid | 448 and 1,120. One load worker stalled for 30 s |
+| B | 7eda48e | The same | Odd 40 x 6 | 0.6; 3.1 | | 125; invalid | 379 and 413 |
+| B | 7eda48e | The same | Even 40 x 6, polling | 0.55; 0.6 | 100% | **0**; invalid | 320 and 344 |
+| C | 7eda48e | `peak-region-lost`, 0.1, filtered | 30 x 6, polling | 0.6; 0.8 | | 1,916; invalid | Resume p99 7,366 |
+| C | 7eda48e | The same | 30 x 5 of 6, polling | 0.05; 0.4 | | 29,272; invalid | Resume p99 10,272 |
+| C | 7eda48e | `raid-click --parts`, 0.02 | 20 x 6, polling | 0.6; 0.7 | | 3 | Raid p99 411; part to viewer p99 486 |
+
+The release fails on these hosts too, and on the same 40 hosts it had more violations than the new code. So the earlier violations do not show a regression.
+
+**The stolen time was the wake-up of idle virtual cores.** Four busy loops lost only 0.06 cores on average, on hosts that lost up to 3 under the lab, whose processes sleep and wake thousands of times a second.
+So in "polling" each core runs a busy loop in the `SCHED_IDLE` class, and never halts, as with the kernel's `idle=poll`. The hosts that had just had 12,139 violations then had none.
+I had blamed other tenants' load, and had tried to find better hosts. Polling has two costs. The load from outside reads 100%, and says nothing. And the host's own work for the machine then exceeds its quota, so each core
+loses 9% of its time, which raised the median join from 218 to 234 ms. Leaving one core offline ended that throttling, but the five others were too few.
+
+**Every run of the scale workload was invalid for one reason that was the lab's.** A broadcast opened in the partitioned region and dropped a segment, and the snapshot before the fault could not know its servers.
+The snapshot now takes the holders of such a broadcast's first epoch.
+
+**A region's loss at the density of full scale saturates the hosts.** In C, 50,000 viewers resumed within 2 s, after 84,000 refused dials, and 4,068 streams failed over. Load workers were up to 1.6 s late, and
+admitted viewers of other regions timed out. At scale 0.1 the lost region has 17% of the viewers, against 12% at full scale.
+
 ## Power failures with full-size segments
 
 One machine cannot drop a disk's unsynced writes, and its partitions and delays are emulated. Do the promises hold for 1.5 MB segments, parts and renditions on separate machines, through power failures and with packet loss?
