@@ -52,27 +52,28 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	}
 	outcomes := make(chan ownership.Outcome, 1)
 	queued := ownership.Request{
-		ID:               request.RequestId,
-		Stream:           request.Stream,
-		BroadcastID:      request.BroadcastId,
-		End:              request.End,
-		Open:             request.Open,
-		Run:              decodeRunFile(request.Run),
-		Index:            request.Index,
-		UnusedIndexCount: request.UnusedIndexCount,
-		Duration:         time.Duration(request.DurationNanos),
-		Renditions:       renditions,
-		Rendition:        request.Rendition,
-		Discontinuity:    request.Discontinuity,
-		BitrateBps:       request.BitrateBps,
-		ContentType:      request.ContentType,
-		Body:             request.Body,
-		Digest:           sha256.Sum256(request.Body),
-		Deadline:         time.Now().Add(queueTimeout),
+		ID:          request.RequestId,
+		Stream:      request.Stream,
+		BroadcastID: request.BroadcastId,
+		Kind:        decodeRequestKind(request),
+		Run:         decodeRunFile(request.Run),
+		Index:       request.Index,
+		Deadline:    time.Now().Add(queueTimeout),
 		IsKeyCurrent: func(revision int64) bool {
 			return s.options.Metadata.IsKeyCurrent(request.Stream, string(request.Key), revision)
 		},
 		Respond: func(outcome ownership.Outcome) { outcomes <- outcome },
+		Upload: ownership.Upload{
+			UnusedIndexCount: request.UnusedIndexCount,
+			Duration:         time.Duration(request.DurationNanos),
+			Renditions:       renditions,
+			Rendition:        request.Rendition,
+			Discontinuity:    request.Discontinuity,
+			BitrateBps:       request.BitrateBps,
+			ContentType:      request.ContentType,
+			Body:             request.Body,
+			Digest:           sha256.Sum256(request.Body),
+		},
 	}
 	if part := request.Part; part != nil {
 		queued.Part = &ingest.PartUpload{Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
@@ -111,6 +112,16 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	}
 }
 
+func decodeRequestKind(request *logpb.SubmitRequest) ownership.RequestKind {
+	switch {
+	case request.End:
+		return ownership.KindEnd
+	case request.Open:
+		return ownership.KindOpen
+	}
+	return ownership.KindUpload
+}
+
 // recordSegment reports to the stream's health that upload has completed its segment.
 func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outcome) {
 	if whole := outcome.Whole; whole != nil {
@@ -142,7 +153,7 @@ func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outc
 func (s *Service) cancelStart(stream, broadcastID string) {
 	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		node.SubmitRequest(now, ownership.Request{
-			Stream: stream, BroadcastID: broadcastID, End: true, CancelsStart: true,
+			Stream: stream, BroadcastID: broadcastID, Kind: ownership.KindCancelStart,
 			Deadline: now.Add(queueTimeout), Respond: func(ownership.Outcome) {},
 		})
 	})

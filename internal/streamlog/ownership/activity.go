@@ -213,7 +213,7 @@ func (b *broadcastActivity) restartIdleTimers(previous metadata.StreamRecord, pr
 // a saved request does not count, because it may arrive after the acknowledgement.
 func (b *broadcastActivity) observeUpload(request *Request) {
 	s := b.stream
-	if !request.End && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
+	if !request.endsBroadcast() && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
 		b.lastUploadAt, b.idleSince, b.inheritedTimeoutAt = s.node.now, s.node.now, time.Time{}
 	}
 }

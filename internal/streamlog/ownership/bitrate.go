@@ -48,7 +48,7 @@ func (q *requestQueue) raisesBitrate(upload *Request) bool {
 func (q *requestQueue) getBitrate(request *Request) int64 {
 	s := q.stream
 	// An open request keeps the stream's bitrate, because a higher one would admit the waiting viewers again.
-	if current := q.getDeclaration(); request.Open || request.BroadcastID == s.record.BroadcastID {
+	if current := q.getDeclaration(); request.Kind == KindOpen || request.BroadcastID == s.record.BroadcastID {
 		if request.Rendition == "" {
 			return cmp.Or(current.bitrateBps, s.node.maxBitrateBps)
 		} else if renditionIndex, found := current.renditions.FindIndex(request.Rendition); found {

@@ -10,7 +10,7 @@ import (
 // the epoch may have ended before request arrived. A paused owner does not know its successor's broadcast.
 // A late retry waits too, because a backup that has missed it would expire its segment early after a takeover.
 func (q *requestQueue) needsConfirmation(request *queuedRequest, outcome *Outcome) bool {
-	isIgnoredEnd := request.End && !outcome.Redirected && !hasEnded(q.stream.record, request.BroadcastID)
+	isIgnoredEnd := request.endsBroadcast() && !outcome.Redirected && !hasEnded(q.stream.record, request.BroadcastID)
 	isCompetitor := outcome.Problem != nil && outcome.Problem.Type == api.ProblemStreamBusy
 	isLateRetry := outcome.Number != 0 && !request.retainedAt.IsZero()
 	return (isIgnoredEnd || isCompetitor || isLateRetry || outcome.Number != 0 && q.isUnconfirmedTail(request)) && !q.isConfirmed(request)
@@ -22,7 +22,7 @@ func (q *requestQueue) isUnconfirmedTail(request *queuedRequest) bool {
 	s := q.stream
 	tail, hasSection := s.record.Tail.FindSection(request.Rendition)
 	_, hasPart := tail.FindPart(request.Part.GetIndex())
-	return s.role == roleOwner && hasSection && s.detector.partnerSavedPosition < tail.GetPosition() && !request.End &&
+	return s.role == roleOwner && hasSection && s.detector.partnerSavedPosition < tail.GetPosition() && !request.endsBroadcast() &&
 		request.BroadcastID == tail.BroadcastID && request.Index == tail.Index && (hasPart || request.Part == nil)
 }
 

@@ -16,7 +16,7 @@ func TestWindowIsRepairedFromHoldersOfManyEpochsAgo(t *testing.T) {
 	sim.stopped = true
 	sim.runFor(time.Second)
 	owner := sim.findServer(sim.record.Owner.ID)
-	sim.waitForOutcome(owner.submitRequest(ownership.Request{BroadcastID: sim.record.BroadcastID, End: true}))
+	sim.waitForOutcome(owner.submitRequest(ownership.Request{BroadcastID: sim.record.BroadcastID, Kind: ownership.KindEnd}))
 	sim.runFor(time.Second)
 	returnAt := sim.now.Add(3 * time.Minute)
 	survivor := sim.listOtherServers(owner, sim.findServer(sim.record.Backup.ID))[0]

@@ -64,7 +64,7 @@ func TestEndOfAnInterruptedBroadcastTakesTheStreamOffline(t *testing.T) {
 		t.Fatalf("record = %+v, expected a forced failover", sim.record)
 	}
 	for _, broadcastID := range []string{"other", "a"} {
-		outcome := sim.waitForOutcome(survivor.submitRequest(ownership.Request{BroadcastID: broadcastID, End: true}))
+		outcome := sim.waitForOutcome(survivor.submitRequest(ownership.Request{BroadcastID: broadcastID, Kind: ownership.KindEnd}))
 		if expected := broadcastID != "a"; outcome.Problem != nil || sim.record.Live != expected {
 			t.Errorf("end of %q = %v with Live = %v, expected success and %v", broadcastID, outcome.Problem, sim.record.Live, expected)
 		}

@@ -61,7 +61,7 @@ func (m partsModel) listSuccessors(random *rand.Rand) (successors []partsModel) 
 	}
 	if m.record.BroadcastID == "" {
 		takeStep("start", func(next *partsModel, s *stream) {
-			s.requests.queued = []*queuedRequest{{Request: Request{BroadcastID: m.steps, Open: true}}}
+			s.requests.queued = []*queuedRequest{{Request: Request{BroadcastID: m.steps, Kind: KindOpen}}}
 			s.node.maxBitrateBps = 1
 			next.enterEpoch(s.coordinator.buildRecord(ReasonBroadcast, nil, metadata.Holder{}, metadata.Holder{}))
 		})
@@ -91,7 +91,7 @@ func (m *partsModel) takeUploadSteps(takeStep func(name string, apply func(next 
 	for _, name := range []string{"part", "last part", "whole or short"} {
 		takeStep(name, func(next *partsModel, s *stream) {
 			id := s.getNextUploadID(&Request{BroadcastID: m.record.BroadcastID})
-			upload := &Request{BroadcastID: m.record.BroadcastID, Index: id.index, Duration: time.Second, Body: []byte(next.steps)}
+			upload := &Request{BroadcastID: m.record.BroadcastID, Index: id.index, Upload: Upload{Duration: time.Second, Body: []byte(next.steps)}}
 			header := s.appender.continueSegment()
 			switch {
 			case name != "whole or short":

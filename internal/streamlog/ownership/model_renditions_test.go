@@ -16,7 +16,7 @@ import (
 func (m *partsModel) takeRenditionSteps(takeStep func(name string, apply func(next *partsModel, s *stream))) {
 	renditions, _ := segment.NewRenditions([]segment.Rendition{{Name: "x", BitrateBps: 1e6}, {Name: "y", BitrateBps: 1e6}})
 	queueUpload := func(next *partsModel, s *stream, rendition string, isPart bool) {
-		upload := Request{BroadcastID: m.record.BroadcastID, Renditions: renditions, Rendition: rendition, Duration: time.Second, Body: []byte(next.steps)}
+		upload := Request{BroadcastID: m.record.BroadcastID, Upload: Upload{Renditions: renditions, Rendition: rendition, Duration: time.Second, Body: []byte(next.steps)}}
 		id := s.getNextUploadID(&upload)
 		if upload.Index = id.index + uint64(min(id.partIndex, 1)); isPart {
 			upload.Index, upload.Part = id.index, &PartUpload{Index: id.partIndex, IsLast: id.partIndex > 0}

@@ -88,7 +88,7 @@ func (m *multiplexer) addUpload(request *queuedRequest) {
 			return
 		}
 		if m.maySkipOthersUploads(renditionIndex, &request.Request) {
-			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.header.Index + 1, Duration: m.estimateDuration(), ContentType: request.ContentType})
+			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.header.Index + 1, Upload: Upload{Duration: m.estimateDuration(), ContentType: request.ContentType}})
 		} else {
 			m.beginNumber(&request.Request)
 		}

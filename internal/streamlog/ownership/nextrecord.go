@@ -59,14 +59,14 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	}
 	if change := s.requests.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
 		next.Run = s.requests.buildRunMark(change)
-		if change.CancelsStart {
+		if change.Kind == KindCancelStart {
 			next.BroadcastID = ""
 		}
 		endBroadcast(&next)
-		if next.Live, next.IdleTime, next.OverdueSinceNanos = !change.End, 0, 0; next.Live {
+		if next.Live, next.IdleTime, next.OverdueSinceNanos = !change.endsBroadcast(), 0, 0; next.Live {
 			declared := s.requests.declareStart(change)
 			next.BroadcastID, next.BitrateBps, next.Renditions, duration = change.BroadcastID, declared.bitrateBps, declared.renditions, change.Duration
-			next.HasHeartbeats, next.AwaitsSegment = change.Open, change.Open && !previous.GetLocation().Live
+			next.HasHeartbeats, next.AwaitsSegment = change.Kind == KindOpen, change.Kind == KindOpen && !previous.GetLocation().Live
 		}
 	}
 	if next.BroadcastID != "" {

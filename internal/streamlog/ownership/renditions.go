@@ -107,7 +107,7 @@ func (q *requestQueue) getRenditions(request *Request) segment.Renditions {
 	recorded := q.getDeclaration().renditions
 	_, isRecorded := recorded.FindIndex(request.Rendition)
 	switch {
-	case request.Open:
+	case request.Kind == KindOpen:
 		return recorded
 	case request.BroadcastID == s.tail.BroadcastID:
 		return s.tail.Renditions.RaiseBitrates(recorded).RaiseBitrates(request.Renditions)
@@ -131,7 +131,7 @@ func mergeRenditions(known, added segment.Renditions) segment.Renditions {
 
 // checkRendition returns the reason why the broadcast of request cannot have its rendition, or nil.
 func (q *requestQueue) checkRendition(request *Request) *api.Problem {
-	if request.Open || request.End {
+	if request.Kind != KindUpload {
 		return nil
 	}
 	renditions := q.getRenditions(request)

@@ -52,7 +52,7 @@ func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
 	}
 	if mark := s.record.Run; request.Run.RunID == mark.RunID && !q.addsRendition(&request.Request) {
 		request.BroadcastID = mark.BroadcastID
-		if mark.BroadcastID == s.record.BroadcastID || request.End || request.Index < q.getNextRunIndex(request.Rendition) ||
+		if mark.BroadcastID == s.record.BroadcastID || request.endsBroadcast() || request.Index < q.getNextRunIndex(request.Rendition) ||
 			(!request.Run.FollowsInterruption && q.checkInterruption(&request.Request) != nil) {
 			return
 		}
@@ -71,10 +71,10 @@ func (q *requestQueue) checkRun(request *Request) *api.Problem {
 		return api.NewSupersededRunProblem(run.Name, mark.Name)
 	case isSameRun && run.VariantHash != mark.VariantHash:
 		return api.NewInvalidRequest("run %d has a second variant, expected one playlist without -var_stream_map", run.Name)
-	case isSameRun && !request.End && request.Index < nextIndex && !q.mayBeMissing(request) && !q.addsRendition(request):
+	case isSameRun && !request.endsBroadcast() && request.Index < nextIndex && !q.mayBeMissing(request) && !q.addsRendition(request):
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
 			"file %d of run %d is late, expected at least file %d; each start of ffmpeg needs a higher run name in its URL", request.Index, run.Name, nextIndex)
-	case run.AwaitsPredecessor && !q.addsRendition(request) && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.End && request.Index == nextIndex)):
+	case run.AwaitsPredecessor && !q.addsRendition(request) && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.endsBroadcast() && request.Index == nextIndex)):
 		return api.NewProblem(http.StatusTooEarly, api.ProblemUnavailable, "an earlier file of run %d has not arrived", run.Name)
 	}
 	return nil
@@ -91,7 +91,7 @@ func (q *requestQueue) buildRunMark(change *Request) metadata.RunMark {
 	mark.NextIndex = q.getNextRunIndex("")
 	switch {
 	case change.Run.Name == 0:
-	case change.End:
+	case change.endsBroadcast():
 		mark.NextIndex = max(mark.NextIndex, change.Index+1)
 	case change.Run.RunID == mark.RunID:
 		mark.BroadcastID, mark.NextIndex = change.BroadcastID, max(mark.NextIndex, change.Index)

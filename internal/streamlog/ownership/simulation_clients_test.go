@@ -80,7 +80,7 @@ func (b *broadcaster) sendUpload() {
 	}
 	switch isLeader := b.siblings == nil || b == b.siblings[0]; {
 	case isLeader && b.drawDeviation(0.02):
-		b.submitRequest(b.target, ownership.Request{End: true}, func(ownership.Outcome) {})
+		b.submitRequest(b.target, ownership.Request{Kind: ownership.KindEnd}, func(ownership.Outcome) {})
 	case isLeader && b.drawDeviation(0.01):
 		b.startNewBroadcast()
 	case b.drawDeviation(0.05):
@@ -138,7 +138,7 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 	body, wasExposed := fmt.Appendf(nil, "%s:%d", upload, variant), false
 	rendition, _ := b.getRendition()
 	b.sim.useRendition(rendition, func() { wasExposed = b.sim.byUpload[upload] != 0 && !b.sim.isLossUnlimited })
-	request := ownership.Request{BroadcastID: broadcastID, Index: index, Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
+	request := ownership.Request{BroadcastID: broadcastID, Index: index, Upload: ownership.Upload{Duration: segmentDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}}
 	checkOutcome := func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:
@@ -159,7 +159,7 @@ func (b *broadcaster) submitUpload(target *server, index uint64, variant int, re
 
 func (b *broadcaster) submitRequest(target *server, request ownership.Request, respond func(ownership.Outcome)) {
 	request.Stream, request.BroadcastID, request.Respond = streamName, b.getBroadcastID(), respond
-	if rendition, _ := b.getRendition(); !request.End {
+	if rendition, _ := b.getRendition(); request.Kind != ownership.KindEnd {
 		request.Renditions, request.Rendition = rendition.Renditions, rendition.GetRenditionName()
 	}
 	target.scheduleCall(b.sim.drawDuration(20*time.Millisecond), func(node *ownership.Node) {

@@ -309,7 +309,7 @@ func (b *broadcaster) submitPart(target *server, index uint64, part ownership.Pa
 	rendition, _ := b.getRendition()
 	var wasExposed bool
 	sim.useRendition(rendition, func() { _, wasExposed = sim.partsByUpload[upload] })
-	request := ownership.Request{Index: index, Part: &part, Duration: partDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}
+	request := ownership.Request{Index: index, Upload: ownership.Upload{Part: &part, Duration: partDuration, BitrateBps: 1e6, Body: body, Digest: sha256.Sum256(body)}}
 	checkOutcome := func(outcome ownership.Outcome) {
 		switch {
 		case outcome.Redirected:

@@ -12,7 +12,7 @@ import (
 
 func newRequest(broadcastID string, index uint64) ownership.Request {
 	body := fmt.Appendf(nil, "%s/%d:0", broadcastID, index)
-	return ownership.Request{BroadcastID: broadcastID, Index: index, Duration: 2 * time.Second, Body: body, Digest: sha256.Sum256(body)}
+	return ownership.Request{BroadcastID: broadcastID, Index: index, Upload: ownership.Upload{Duration: 2 * time.Second, Body: body, Digest: sha256.Sum256(body)}}
 }
 
 // submitRequest returns a result that is nil until s answers.
@@ -44,7 +44,7 @@ func TestFormerOwnerDoesNotAnswerForTheCurrentBroadcast(t *testing.T) {
 				sim.cutLinks([]*server{owner}, sim.servers, owner.pausedUntil.Add(time.Second))
 				owner.metadataCutUntil, sim.stopped = owner.pausedUntil.Add(time.Second), true
 				sim.runUntil(4*time.Second, func() bool { return backup.node.GetRecord(streamName).Owner.ID == backup.member.ID })
-				sim.waitForOutcome(backup.submitRequest(ownership.Request{BroadcastID: firstID, End: true}))
+				sim.waitForOutcome(backup.submitRequest(ownership.Request{BroadcastID: firstID, Kind: ownership.KindEnd}))
 				sim.waitForOutcome(backup.submitRequest(newRequest("next", 0)))
 				if sim.record.BroadcastID != "next" || owner.isRunning() {
 					sim.reportViolation("record = %+v, expected the next broadcast within the pause", sim.record)
@@ -52,7 +52,9 @@ func TestFormerOwnerDoesNotAnswerForTheCurrentBroadcast(t *testing.T) {
 				publisher.submitUpload(owner, 0, 0, func(ownership.Outcome) {})
 				sim.runFor(owner.pausedUntil.Sub(sim.now) + 100*time.Millisecond)
 				request := newRequest("next", 1)
-				request.End = isEnd
+				if isEnd {
+					request.Kind = ownership.KindEnd
+				}
 				outcome := sim.waitForOutcome(owner.submitRequest(request))
 				if !outcome.Redirected && (outcome.Problem == nil || outcome.Problem.Type != api.ProblemUnavailable) {
 					sim.reportViolation("the former owner answers %+v, expected a redirect or 503", outcome.Problem)

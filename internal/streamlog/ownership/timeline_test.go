@@ -35,7 +35,7 @@ func TestPeakBitrateCoversTheBroadcast(t *testing.T) {
 		duration    time.Duration
 		expectedBps int64
 	}{{"a", 1000, 2 * time.Second, 4000}, {"a", 500, 1960 * time.Millisecond, 4000}, {"a", 600, 40 * time.Millisecond, 4400}, {"b", 100, time.Second, 800}} {
-		next := s.appender.buildWholeEntry(&Request{BroadcastID: step.broadcastID, Body: make([]byte, step.size), Duration: step.duration})
+		next := s.appender.buildWholeEntry(&Request{BroadcastID: step.broadcastID, Upload: Upload{Body: make([]byte, step.size), Duration: step.duration}})
 		if next.PeakBitrateBps != step.expectedBps {
 			t.Errorf("peak = %d bit/s, expected that of %+v", next.PeakBitrateBps, step)
 		}

@@ -93,8 +93,8 @@ func TestLostSegmentsOfAnEarlierBroadcastDoNotBlockTheAnswerToALaterOne(t *testi
 	sim := startIdleBroadcast(t)
 	sim.runFor(10 * time.Second)
 	sim.isLossUnlimited = true
-	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", Open: true}))
-	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", End: true}))
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", Kind: ownership.KindOpen}))
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(ownership.Request{BroadcastID: "b", Kind: ownership.KindEnd}))
 	for _, holder := range sim.listHolders() {
 		holder.replaceDisk()
 	}
