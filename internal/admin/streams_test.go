@@ -120,7 +120,7 @@ func newFakeFleet(t testing.TB, serverCount, streamCount int) *fakeFleet {
 	for index := range streamCount {
 		name := fmt.Sprintf("channel-%08x", uint32(index)*2654435761) // The factor shuffles the order.
 		f.names = append(f.names, name)
-		saved := metadata.EntryHeader{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}
+		saved := metadata.EntryHeader{Section: metadata.Section{BroadcastID: "first", Info: segment.Info{Number: 1, Size: 1.5e6}}}
 		saved.Duration = time.Minute // No save becomes overdue during a benchmark.
 		owners[index%serverCount].RecordSave(name, saved, metadata.EntryHeader{}, 0)
 		for viewer := range 4 * streamCount / (index + 1) {

@@ -42,10 +42,10 @@ func TestStreamRecordOfVersion1(t *testing.T) {
 	checkEncoding(t, StreamRecord{
 		Stream: "show", Retired: true, Epoch: 4, Owner: Holder{"a", 1<<64 - 1}, Backup: Holder{"b", 2},
 		ReservedLimit: 2000, BitrateBps: 6_000_000, Live: true, BroadcastID: "run-2", EndedBroadcasts: []uint64{77}, FirstNumber: 18,
-		Tail: EntryHeader{Epoch: 3, BroadcastID: "run-1", Index: 16, Info: segment.Info{
+		Tail: EntryHeader{Section: Section{Epoch: 3, BroadcastID: "run-1", Index: 16, Info: segment.Info{
 			Number: 17, PreviousNumber: 16, Discontinuity: true, DiscontinuityCount: 1,
 			Duration: 2 * time.Second, ContentType: "video/mp2t", Size: 1500, Digest: segment.Digest{0: 1, 31: 255},
-		}},
+		}}},
 		ExpiredThrough: 5, Ranges: []EpochRange{{Epoch: 3, First: 6, Last: 17, Unresolved: true}}, FormerHolders: []cluster.NodeID{"c"},
 	}, `{"version":1,"value":{"stream":"show","retired":true,"epoch":4,
 		"owner":{"id":"a","boot_id":18446744073709551615},"backup":{"id":"b","boot_id":2},

@@ -7,13 +7,11 @@ import (
 
 // Multiplex is the state of all renditions after one entry of a broadcast with renditions. It is read-only.
 //
-// Such an entry has at most one section of each rendition: a whole segment, consecutive parts of one, its early close, or a gap.
-// Renditions advance independently, so the sections may have different numbers. The entry's own Info describes the highest
-// number that any rendition has begun. It has no content, and is never open.
+// Such an entry has at most one Section of each rendition. Renditions advance independently, so the sections may have different numbers.
 type Multiplex struct {
 	// Tails has the newest section of each rendition, which may be in an earlier entry. Until a rendition has one, its element is
 	// the section of an earlier broadcast that it continues, or zero. The RenditionRef of each is zero.
-	Tails []EntryHeader
+	Tails []Section
 	// Pending has the numbers that some rendition has not closed, consecutive and ascending.
 	Pending []PendingNumber `json:",omitempty"`
 }
@@ -54,42 +52,6 @@ func (m Multiplex) HasOpenSegment(renditionIndex int) bool {
 func (m Multiplex) IsPending(renditionIndex int, number uint64) bool {
 	next := m.FindNextPending(renditionIndex)
 	return next != nil && next.Number <= number && number <= m.Pending[len(m.Pending)-1].Number
-}
-
-// GetRenditionTail returns the newest section up to r of the rendition with renditionIndex. Without renditions, that is r.
-func (r EntryHeader) GetRenditionTail(renditionIndex int) EntryHeader {
-	if r.Multiplex == nil {
-		return r
-	}
-	tail := r.Multiplex.Tails[renditionIndex]
-	tail.Renditions, tail.RenditionIndex = r.Renditions, renditionIndex
-	return tail
-}
-
-// SelectRenditionTail is GetRenditionTail for the rendition that selector resolves to.
-func (r EntryHeader) SelectRenditionTail(selector string) EntryHeader {
-	renditionIndex, _ := r.Renditions.FindIndex(selector)
-	return r.GetRenditionTail(renditionIndex)
-}
-
-// ListSections returns the sections of the entry. Without renditions, the entry is its only section.
-func (r EntryHeader) ListSections() []EntryHeader {
-	if r.Multiplex == nil {
-		return []EntryHeader{r}
-	}
-	var sections []EntryHeader
-	for renditionIndex := range r.Multiplex.Tails {
-		if r.Multiplex.Tails[renditionIndex].GetPosition() == r.GetPosition() {
-			sections = append(sections, r.GetRenditionTail(renditionIndex))
-		}
-	}
-	return sections
-}
-
-// FindSection returns the section of the entry whose rendition has exactly name, which is "" without renditions.
-func (r EntryHeader) FindSection(name string) (section EntryHeader, found bool) {
-	section = r.SelectRenditionTail(name)
-	return section, section.GetRenditionName() == name && section.GetPosition() == r.GetPosition()
 }
 
 // CloneMultiplex returns a copy of m that the caller may modify.

@@ -132,7 +132,7 @@ func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outc
 	if !outcome.Record.Renditions.IsSelected(upload.Rendition, 0) {
 		return
 	}
-	saved := metadata.EntryHeader{BroadcastID: upload.BroadcastID, Index: upload.Index}
+	saved := metadata.EntryHeader{Section: metadata.Section{BroadcastID: upload.BroadcastID, Index: upload.Index}}
 	if upload.Run.Name != 0 {
 		saved.BroadcastID = outcome.Record.Run.BroadcastID
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 func newSegment(broadcastID string, index, number uint64) metadata.EntryHeader {
-	return metadata.EntryHeader{BroadcastID: broadcastID, Index: index, Info: segment.Info{Number: number, Size: 500, Duration: 2 * time.Second}}
+	return metadata.EntryHeader{Section: metadata.Section{BroadcastID: broadcastID, Index: index, Info: segment.Info{Number: number, Size: 500, Duration: 2 * time.Second}}}
 }
 
 func TestReportsOfSuccessiveOwnersMerge(t *testing.T) {

@@ -53,31 +53,33 @@ func EncodeSegment(header metadata.EntryHeader) *Segment {
 	return message
 }
 
-// DecodeSegment is the inverse of EncodeSegment. A nil message gives a record with Number 0.
+// DecodeSegment is the inverse of EncodeSegment. A nil message gives a header with Number 0.
 func DecodeSegment(message *Segment) metadata.EntryHeader {
 	header := metadata.EntryHeader{
-		Info: segment.Info{
-			Number:             message.GetNumber(),
-			PreviousNumber:     message.GetPreviousNumber(),
-			Discontinuity:      message.GetDiscontinuity(),
-			DiscontinuityCount: message.GetDiscontinuityCount(),
-			Duration:           time.Duration(message.GetDurationNanos()),
-			ContentType:        message.GetContentType(),
-			Size:               int(message.GetSize()),
-			Checksum:           segment.Checksum(message.GetChecksum()),
-			PartCount:          int(message.GetPartCount()),
-			Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
-			IsGap:              message.GetIsGap(),
-			FollowsGap:         message.GetFollowsGap(),
+		Multiplex: decodeMultiplex(message),
+		Section: metadata.Section{
+			Info: segment.Info{
+				Number:             message.GetNumber(),
+				PreviousNumber:     message.GetPreviousNumber(),
+				Discontinuity:      message.GetDiscontinuity(),
+				DiscontinuityCount: message.GetDiscontinuityCount(),
+				Duration:           time.Duration(message.GetDurationNanos()),
+				ContentType:        message.GetContentType(),
+				Size:               int(message.GetSize()),
+				Checksum:           segment.Checksum(message.GetChecksum()),
+				PartCount:          int(message.GetPartCount()),
+				Timeline:           segmentpb.DecodeTimeline(message.GetTimeline()),
+				IsGap:              message.GetIsGap(),
+				FollowsGap:         message.GetFollowsGap(),
+			},
+			Epoch:             message.GetEpoch(),
+			BroadcastID:       message.GetBroadcastId(),
+			Index:             message.GetIndex(),
+			RequestID:         message.GetRequestId(),
+			PositionOffset:    message.GetPositionOffset(),
+			EarlierEntryCount: message.GetEarlierEntryCount(),
+			BodyOffset:        int(message.GetBodyOffset()),
 		},
-		Epoch:             message.GetEpoch(),
-		BroadcastID:       message.GetBroadcastId(),
-		Index:             message.GetIndex(),
-		RequestID:         message.GetRequestId(),
-		PositionOffset:    message.GetPositionOffset(),
-		EarlierEntryCount: message.GetEarlierEntryCount(),
-		BodyOffset:        int(message.GetBodyOffset()),
-		Multiplex:         decodeMultiplex(message),
 	}
 	header.Renditions, _ = segment.ParseRenditions(message.GetRenditions()) // The owner has validated the list.
 	header.RenditionIndex = int(message.GetRenditionIndex())
@@ -101,7 +103,7 @@ func DecodeSegment(message *Segment) metadata.EntryHeader {
 
 func encodeMultiplex(multiplex metadata.Multiplex, message *Segment) {
 	for _, tail := range multiplex.Tails {
-		message.RenditionTails = append(message.RenditionTails, EncodeSegment(tail))
+		message.RenditionTails = append(message.RenditionTails, EncodeSegment(metadata.EntryHeader{Section: tail}))
 	}
 	for _, pending := range multiplex.Pending {
 		message.PendingNumbers = append(message.PendingNumbers, &PendingNumber{
@@ -118,7 +120,7 @@ func decodeMultiplex(message *Segment) *metadata.Multiplex {
 	}
 	multiplex := &metadata.Multiplex{}
 	for _, tail := range message.RenditionTails {
-		multiplex.Tails = append(multiplex.Tails, DecodeSegment(tail))
+		multiplex.Tails = append(multiplex.Tails, DecodeSegment(tail).Section)
 	}
 	for _, pending := range message.PendingNumbers {
 		multiplex.Pending = append(multiplex.Pending, metadata.PendingNumber{

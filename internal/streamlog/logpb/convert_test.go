@@ -28,10 +28,10 @@ func TestLogMetadataOfVersion1(t *testing.T) {
 		"\x52\x05run-1" +
 		"\x58\x0f" +
 		"\x10\x01"
-	expected := metadata.EntryHeader{Epoch: 3, BroadcastID: "run-1", Index: 15, Info: segment.Info{
+	expected := metadata.EntryHeader{Section: metadata.Section{Epoch: 3, BroadcastID: "run-1", Index: 15, Info: segment.Info{
 		Number: 17, PreviousNumber: 16, Discontinuity: true, DiscontinuityCount: 2,
 		Duration: 2 * time.Second, ContentType: "video/mp2t", Size: 1500, Digest: segment.Digest{0: 1, 31: 255},
-	}}
+	}}}
 	var stored StoredSegment
 	if err := proto.Unmarshal([]byte(encoded), &stored); err != nil {
 		t.Fatal(err)

@@ -191,7 +191,7 @@ func (a *appender) publishEntry(saved *unsavedEntry) {
 }
 
 // publishSection passes the parts of section to the Origin, and then its segment if that is closed and openParts has all of it.
-func (a *appender) publishSection(section metadata.EntryHeader, body []byte, savedAt time.Time) {
+func (a *appender) publishSection(section metadata.Section, body []byte, savedAt time.Time) {
 	origin, location, published := a.stream.node.effects, a.stream.getLocation(), &a.published[section.RenditionIndex]
 	whole := &segment.Segment{Info: section.Info, SavedAt: savedAt, Body: body}
 	if len(published.openParts) > 0 && published.openParts[0].Segment.Number != section.Number {

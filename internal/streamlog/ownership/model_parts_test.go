@@ -104,7 +104,7 @@ func (m *partsModel) takeUploadSteps(takeStep func(name string, apply func(next 
 			default:
 				header = s.appender.buildWholeEntry(upload)
 			}
-			next.saveEntry(header)
+			next.saveEntry(metadata.EntryHeader{Section: header})
 		})
 	}
 }

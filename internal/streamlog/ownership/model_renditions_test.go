@@ -54,7 +54,7 @@ func (m *partsModel) findRenditionViolation() string {
 		}
 	}
 	for index, name := range []string{"x", "y"} {
-		var previous metadata.EntryHeader
+		var previous metadata.Section
 		var newestWhole uint64
 		for _, e := range m.exposed {
 			section, found := e.FindSection(name)
@@ -83,7 +83,7 @@ func (m *partsModel) isLost(e metadata.EntryHeader) bool {
 }
 
 // findSectionViolation checks section, which follows previous in its rendition.
-func (m *partsModel) findSectionViolation(s *stream, previous, section metadata.EntryHeader) string {
+func (m *partsModel) findSectionViolation(s *stream, previous, section metadata.Section) string {
 	isContinued := section.Number == previous.Number
 	if section.Number < previous.Number || (isContinued && (previous.Open == nil || section.EarlierEntryCount != previous.EarlierEntryCount+1)) ||
 		(!isContinued && section.EarlierEntryCount != 0) {
@@ -100,7 +100,7 @@ func (m *partsModel) findSectionViolation(s *stream, previous, section metadata.
 		}
 	}
 	target := Target{Number: section.Number, Rendition: section.GetRenditionName(), IsPart: section.Open != nil, PartIndex: section.PartCount - 1}
-	if !m.isLost(section) && (ClassifyTarget(m.record, target) != nil || s.isAbandoned(target) || s.isAboveTail(target)) {
+	if !m.isLost(metadata.EntryHeader{Section: section}) && (ClassifyTarget(m.record, target) != nil || s.isAbandoned(target) || s.isAboveTail(target)) {
 		return "the record or the owner denies a saved part or segment"
 	}
 	return ""

@@ -142,7 +142,7 @@ func (m *multiplexer) estimateDuration() (duration time.Duration) {
 func (m *multiplexer) beginNumber(upload *Request) {
 	renditions, multiplex := m.header.Renditions, m.header.Multiplex
 	begun := m.stream.appender.beginSegment(m.header, upload)
-	m.header = metadata.EntryHeader{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index, Multiplex: multiplex}
+	m.header = metadata.EntryHeader{Multiplex: multiplex, Section: metadata.Section{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index}}
 	m.header.Renditions, m.header.ContentType, m.header.PeakBitrateBps = renditions, "", 0
 	multiplex.Pending = append(multiplex.Pending, metadata.PendingNumber{
 		Number: begun.Number, Index: begun.Index, StartPosition: m.position, ContentType: begun.ContentType,
@@ -151,14 +151,14 @@ func (m *multiplexer) beginNumber(upload *Request) {
 }
 
 // openSection returns the section that continues or begins the next pending number of the rendition with renditionIndex, without content.
-func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLostContent bool) metadata.EntryHeader {
+func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLostContent bool) metadata.Section {
 	previous, pending := m.header.GetRenditionTail(renditionIndex), m.header.Multiplex.FindNextPending(renditionIndex)
 	section := previous
 	if m.header.Multiplex.HasOpenSegment(renditionIndex) {
 		section.Parts = nil
 		section.EarlierEntryCount++
 	} else {
-		section = metadata.EntryHeader{BroadcastID: m.header.BroadcastID, Index: pending.Index, Open: &metadata.OpenSegment{}, Info: segment.Info{
+		section = metadata.Section{BroadcastID: m.header.BroadcastID, Index: pending.Index, Open: &metadata.OpenSegment{}, Info: segment.Info{
 			Number: pending.Number, PreviousNumber: previous.GetWholeNumber(), ContentType: contentType, RenditionRef: previous.RenditionRef,
 			Discontinuity: pending.Discontinuity, DiscontinuityCount: pending.DiscontinuityCount,
 			FollowsGap: !pending.Discontinuity && (hasLostContent || previous.IsGap || previous.IsClosedShort()),
@@ -200,7 +200,7 @@ func (m *multiplexer) closeRendition(renditionIndex int) {
 }
 
 // addSection completes section, whose content is bodies.
-func (m *multiplexer) addSection(section metadata.EntryHeader, bodies ...[]byte) {
+func (m *multiplexer) addSection(section metadata.Section, bodies ...[]byte) {
 	renditionIndex := section.RenditionIndex
 	pending := m.header.Multiplex.FindNextPending(renditionIndex)
 	isComplete := section.Open == nil && len(bodies) > 0

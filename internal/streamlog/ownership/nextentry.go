@@ -24,81 +24,81 @@ func (s *stream) hasOpenSegment() bool {
 	return s.tail.Open != nil && s.tail.Number >= s.record.FirstNumber
 }
 
-// buildWholeEntry returns the next entry for the upload of a whole segment.
-func (a *appender) buildWholeEntry(upload *Request) metadata.EntryHeader {
-	header := a.beginSegment(a.stream.tail, upload)
-	a.addWholeSegment(&header, upload)
-	return header
+// buildWholeEntry returns the section of the next entry for the upload of a whole segment.
+func (a *appender) buildWholeEntry(upload *Request) metadata.Section {
+	section := a.beginSegment(a.stream.tail, upload)
+	a.addWholeSegment(&section, upload)
+	return section
 }
 
-// addWholeSegment closes header, which has no content, with that of upload.
-func (a *appender) addWholeSegment(header *metadata.EntryHeader, upload *Request) {
-	header.Duration, header.Size, header.RequestID = upload.Duration, len(upload.Body), upload.ID
-	a.closeSegment(header, upload.Digest, upload.Checksum)
+// addWholeSegment closes section, which has no content, with that of upload.
+func (a *appender) addWholeSegment(section *metadata.Section, upload *Request) {
+	section.Duration, section.Size, section.RequestID = upload.Duration, len(upload.Body), upload.ID
+	a.closeSegment(section, upload.Digest, upload.Checksum)
 }
 
-// beginSegment returns the next entry for the segment that upload begins after previous, without content.
-func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) metadata.EntryHeader {
+// beginSegment returns the first section of the segment that upload begins after previous, without content.
+func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) metadata.Section {
 	s := a.stream
 	number := s.getNextNumber()
 	isSameBroadcast := previous.BroadcastID == upload.BroadcastID
 	continues := isSameBroadcast && previous.Index+1+upload.UnusedIndexCount == upload.Index && previous.Number+1 == number &&
 		!previous.IsClosedShort() && !upload.hasDiscontinuity()
-	header := metadata.EntryHeader{
+	section := metadata.Section{
 		Info:  segment.Info{Number: number, PreviousNumber: previous.GetWholeNumber(), Discontinuity: !continues && number > 1, ContentType: upload.ContentType},
 		Epoch: s.record.Epoch, PositionOffset: s.getNextPosition() - number, BroadcastID: upload.BroadcastID, Index: upload.Index,
 		Open: &metadata.OpenSegment{},
 	}
-	header.Timeline = a.beginTimeline(previous.Info, header.Info, upload.Duration)
-	continuePeakBitrate(&header, previous)
-	header.DiscontinuityCount = countDiscontinuities(previous.Info, header.Info)
-	return header
+	section.Timeline = a.beginTimeline(previous.Info, section.Info, upload.Duration)
+	continuePeakBitrate(&section, previous.Section)
+	section.DiscontinuityCount = countDiscontinuities(previous.Info, section.Info)
+	return section
 }
 
 // continuePeakBitrate gives begun, which has no content, the measurements of previous in the same broadcast.
-func continuePeakBitrate(begun *metadata.EntryHeader, previous metadata.EntryHeader) {
+func continuePeakBitrate(begun *metadata.Section, previous metadata.Section) {
 	if previous.BroadcastID == begun.BroadcastID {
 		begun.PeakBitrateBps, begun.Open.PreviousSize, begun.Open.PreviousDuration = previous.PeakBitrateBps, previous.Size, previous.Duration
 	}
 }
 
-// continueSegment returns the next entry for the open segment, without content.
-func (a *appender) continueSegment() metadata.EntryHeader {
-	header := a.stream.tail
-	header.Epoch, header.Parts = a.stream.record.Epoch, nil
-	header.PositionOffset++
-	header.EarlierEntryCount++
-	return header
+// continueSegment returns the section of the next entry for the open segment, without content.
+func (a *appender) continueSegment() metadata.Section {
+	section := a.stream.tail.Section
+	section.Epoch, section.Parts = a.stream.record.Epoch, nil
+	section.PositionOffset++
+	section.EarlierEntryCount++
+	return section
 }
 
-// addPart extends header, which is open, by the next part.
-func (a *appender) addPart(header *metadata.EntryHeader, upload *Request) {
-	open := *header.Open
+// addPart extends section, which is open, by the next part.
+func (a *appender) addPart(section *metadata.Section, upload *Request) {
+	open := *section.Open
 	open.Hash = open.Hash.AppendBytes(upload.Body)
-	header.Open = &open
-	header.Parts = append(header.Parts, metadata.PartRecord{RequestID: upload.ID, PartInfo: segment.PartInfo{
-		Index: header.PartCount, Duration: upload.Duration, Size: len(upload.Body), Digest: upload.Digest,
+	section.Open = &open
+	section.Parts = append(section.Parts, metadata.PartRecord{RequestID: upload.ID, PartInfo: segment.PartInfo{
+		Index: section.PartCount, Duration: upload.Duration, Size: len(upload.Body), Digest: upload.Digest,
 		IsIndependent: upload.Part.IsIndependent, IsLast: upload.Part.IsLast,
 	}})
-	header.PartCount++
-	header.Duration += upload.Duration
-	header.Size += len(upload.Body)
+	section.PartCount++
+	section.Duration += upload.Duration
+	section.Size += len(upload.Body)
 	if upload.Part.IsLast {
-		a.closeParts(header)
+		a.closeParts(section)
 	}
 }
 
-// closeParts closes the segment of header with the parts that it has.
-func (a *appender) closeParts(header *metadata.EntryHeader) {
-	digest, checksum := header.Open.Hash.ComputeSums()
-	a.closeSegment(header, digest, checksum)
+// closeParts closes the segment of section with the parts that it has.
+func (a *appender) closeParts(section *metadata.Section) {
+	digest, checksum := section.Open.Hash.ComputeSums()
+	a.closeSegment(section, digest, checksum)
 }
 
-func (a *appender) closeSegment(header *metadata.EntryHeader, digest segment.Digest, checksum segment.Checksum) {
-	previous := segment.Info{Size: header.Open.PreviousSize, Duration: header.Open.PreviousDuration}
-	header.PeakBitrateBps = max(header.PeakBitrateBps, computeBitrate(previous, header.Info))
-	header.DurationPeaks, header.WindowStart = header.DurationPeaks.AddSegment(header.Number, header.Duration), a.getWindowStart()
-	header.Digest, header.Checksum, header.Open = digest, checksum, nil
+func (a *appender) closeSegment(section *metadata.Section, digest segment.Digest, checksum segment.Checksum) {
+	previous := segment.Info{Size: section.Open.PreviousSize, Duration: section.Open.PreviousDuration}
+	section.PeakBitrateBps = max(section.PeakBitrateBps, computeBitrate(previous, section.Info))
+	section.DurationPeaks, section.WindowStart = section.DurationPeaks.AddSegment(section.Number, section.Duration), a.getWindowStart()
+	section.Digest, section.Checksum, section.Open = digest, checksum, nil
 }
 
 // closeShort starts the entry that closes the open segment before its last part. It has no body.
@@ -107,7 +107,7 @@ func (a *appender) closeShort() {
 		a.stream.requests.startMultiplexedEntry(nil, true)
 		return
 	}
-	header := a.continueSegment()
-	a.closeParts(&header)
-	a.startEntry(header, nil)
+	section := a.continueSegment()
+	a.closeParts(&section)
+	a.startEntry(metadata.EntryHeader{Section: section}, nil)
 }

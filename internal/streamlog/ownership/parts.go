@@ -61,7 +61,7 @@ func (r *Request) describeUpload() string {
 	return description
 }
 
-func getLastUploadID(saved metadata.EntryHeader) uploadID {
+func getLastUploadID(saved metadata.Section) uploadID {
 	return uploadID{saved.Index, max(saved.PartCount-1, 0)}
 }
 
@@ -145,35 +145,35 @@ func (q *requestQueue) checkSegmentLimits(open segment.Info, part *Request) *api
 // could not keep up with a distant backup.
 func (q *requestQueue) startParts(first *queuedRequest) {
 	a := &q.stream.appender
-	header := a.continueSegment()
+	section := a.continueSegment()
 	if first.Part.Index == 0 {
-		header = a.beginSegment(q.stream.tail, &first.Request)
+		section = a.beginSegment(q.stream.tail, &first.Request)
 	}
-	bodies := q.addParts(&header, first, q.stream.node.maxSegmentBytes)
-	a.startEntry(header, joinBodies(bodies))
+	bodies := q.addParts(&section, first, q.stream.node.maxSegmentBytes)
+	a.startEntry(metadata.EntryHeader{Section: section}, joinBodies(bodies))
 }
 
-// addParts extends header by first, and by its queued successors up to maxBytes in all. It returns their bodies.
-func (q *requestQueue) addParts(header *metadata.EntryHeader, first *queuedRequest, maxBytes int) (bodies [][]byte) {
-	for next := first; next != nil && (next == first || len(next.Body) <= maxBytes); next = q.findNextPart(*header) {
-		q.stream.appender.addPart(header, &next.Request)
-		q.assignRequest(next, *header)
+// addParts extends section by first, and by its queued successors up to maxBytes in all. It returns their bodies.
+func (q *requestQueue) addParts(section *metadata.Section, first *queuedRequest, maxBytes int) (bodies [][]byte) {
+	for next := first; next != nil && (next == first || len(next.Body) <= maxBytes); next = q.findNextPart(*section) {
+		q.stream.appender.addPart(section, &next.Request)
+		q.assignRequest(next, *section)
 		bodies, maxBytes = append(bodies, next.Body), maxBytes-len(next.Body)
 	}
 	return bodies
 }
 
-// findNextPart returns the queued request that can extend header, or nil. One that needs a decision begins the next entry.
-func (q *requestQueue) findNextPart(header metadata.EntryHeader) *queuedRequest {
+// findNextPart returns the queued request that can extend section, or nil. One that needs a decision begins the next entry.
+func (q *requestQueue) findNextPart(section metadata.Section) *queuedRequest {
 	index := slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
-		return request.BroadcastID == header.BroadcastID && request.Rendition == header.GetRenditionName() && request.Part != nil &&
-			request.getUploadID() == uploadID{header.Index, header.PartCount}
+		return request.BroadcastID == section.BroadcastID && request.Rendition == section.GetRenditionName() && request.Part != nil &&
+			request.getUploadID() == uploadID{section.Index, section.PartCount}
 	})
-	if index < 0 || header.Open == nil {
+	if index < 0 || section.Open == nil {
 		return nil
 	}
 	next := q.queued[index]
-	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(header.Info, &next.Request), q.checkRates(&next.Request)) != nil {
+	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(section.Info, &next.Request), q.checkRates(&next.Request)) != nil {
 		return nil
 	}
 	return next

@@ -66,11 +66,15 @@ type Upload struct {
 
 func (r *Request) endsBroadcast() bool { return r.Kind == KindEnd || r.Kind == KindCancelStart }
 
-// isOriginOf reports whether a request with the same ID has created saved.
+// isOriginOf reports whether a request with the same ID has created its rendition's section of saved.
 func (r *Request) isOriginOf(saved metadata.EntryHeader) bool {
 	section, hasSection := saved.FindSection(r.Rendition)
-	part, found := section.FindPart(r.Part.GetIndex())
-	return hasSection && found && r.ID != 0 && r.ID == part.RequestID
+	return hasSection && r.isOriginOfSection(section)
+}
+
+func (r *Request) isOriginOfSection(saved metadata.Section) bool {
+	part, found := saved.FindPart(r.Part.GetIndex())
+	return found && r.ID != 0 && r.ID == part.RequestID
 }
 
 // Outcome is the answer to a Request.

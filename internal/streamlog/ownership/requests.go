@@ -190,12 +190,12 @@ func (q *requestQueue) startSave(request *queuedRequest) {
 	case request.Part != nil:
 		q.startParts(request)
 	default:
-		header := a.buildWholeEntry(&request.Request)
-		q.assignRequest(request, header)
-		a.startEntry(header, request.Body)
+		section := a.buildWholeEntry(&request.Request)
+		q.assignRequest(request, section)
+		a.startEntry(metadata.EntryHeader{Section: section}, request.Body)
 	}
 }
 
-func (q *requestQueue) assignRequest(request *queuedRequest, header metadata.EntryHeader) {
-	q.rateLimits[header.RenditionIndex], request.assigned = q.chargeUpload(&request.Request), entryKey{header.Epoch, header.GetPosition()}
+func (q *requestQueue) assignRequest(request *queuedRequest, section metadata.Section) {
+	q.rateLimits[section.RenditionIndex], request.assigned = q.chargeUpload(&request.Request), entryKey{section.Epoch, section.GetPosition()}
 }

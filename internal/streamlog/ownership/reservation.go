@@ -47,7 +47,7 @@ func countReservedPositions(uploadDuration time.Duration) uint64 {
 	return uint64(reservedTime / cmp.Or(uploadDuration, DefaultDuration))
 }
 
-// getUploadDuration returns the mean duration of the uploads of the segment of header.
-func getUploadDuration(header metadata.EntryHeader) time.Duration {
-	return header.Duration / time.Duration(max(header.PartCount, 1))
+// getUploadDuration returns the mean duration of the uploads of the segment of section.
+func getUploadDuration(section metadata.Section) time.Duration {
+	return section.Duration / time.Duration(max(section.PartCount, 1))
 }

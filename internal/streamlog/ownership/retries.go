@@ -35,18 +35,18 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 			request.retainedAt = cmp.Or(request.retainedAt, s.node.now)
 		}
 	}
-	outcome := &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOf(saved)}
+	outcome := &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOfSection(saved)}
 	if whole := s.appender.published[saved.RenditionIndex].newestWhole; outcome.Created && (request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
 		outcome.Whole = whole
 	}
 	return outcome
 }
 
-// findUpload returns the saved entry or section that has the part of request, or that closes its whole segment.
-func (q *requestQueue) findUpload(request *Request) (saved metadata.EntryHeader, digest segment.Digest, found bool) {
+// findUpload returns the saved section that has the part of request, or that closes its whole segment.
+func (q *requestQueue) findUpload(request *Request) (saved metadata.Section, digest segment.Digest, found bool) {
 	w := &q.stream.window
 	key := uploadKey{request.BroadcastID, request.Index}
-	var candidates []metadata.EntryHeader
+	var candidates []metadata.Section
 	if tail, found := q.stream.tail.FindSection(request.Rendition); found {
 		candidates = append(candidates, tail)
 	}
@@ -57,18 +57,20 @@ func (q *requestQueue) findUpload(request *Request) (saved metadata.EntryHeader,
 		entries = w.sections.listSections(number, request.Rendition)
 	}
 	for _, e := range entries {
-		candidates = append(candidates, e.EntryHeader)
+		if e.Multiplex == nil {
+			candidates = append(candidates, e.Section)
+		}
 	}
 	for _, saved := range slices.Backward(candidates) {
 		part, hasPart := saved.FindPart(request.Part.GetIndex())
 		switch {
 		case saved.BroadcastID != request.BroadcastID || saved.Index != request.Index || saved.GetPosition() <= w.expiredThrough:
-		case saved.IsGap || saved.Multiplex != nil || saved.GetRenditionName() != request.Rendition:
+		case saved.IsGap || saved.GetRenditionName() != request.Rendition:
 		case request.Part == nil && saved.Open == nil:
 			return saved, saved.Digest, true
 		case request.Part != nil && hasPart:
 			return saved, part.Digest, true
 		}
 	}
-	return metadata.EntryHeader{}, segment.Digest{}, false
+	return metadata.Section{}, segment.Digest{}, false
 }

@@ -49,12 +49,12 @@ func (x *sectionIndex) removeEntry(removed *entry) {
 }
 
 // listSections returns the durable sections of number in the rendition that selector resolves to. Each is a copy of its
-// entry with the section as its record, so it reads like an entry without renditions.
+// entry with the section as its header, so it reads like an entry without renditions.
 func (x *sectionIndex) listSections(number uint64, selector string) (sections segmentEntries) {
 	for _, e := range x.entries[number] {
 		if section := e.SelectRenditionTail(selector); e.durable && section.Number == number && section.GetPosition() == e.GetPosition() {
 			view := *e
-			view.EntryHeader = section
+			view.EntryHeader = metadata.EntryHeader{Section: section}
 			sections = append(sections, &view)
 		}
 	}

@@ -39,7 +39,7 @@ func TestPeakBitrateCoversTheBroadcast(t *testing.T) {
 		if next.PeakBitrateBps != step.expectedBps {
 			t.Errorf("peak = %d bit/s, expected that of %+v", next.PeakBitrateBps, step)
 		}
-		s.tail = next
+		s.tail = metadata.EntryHeader{Section: next}
 	}
 }
 

@@ -95,8 +95,8 @@ func (q *requestQueue) mayBeMissing(request *Request) bool {
 		if saved.BroadcastID != request.BroadcastID {
 			return hasEndedBefore(s.record, saved.BroadcastID, request.BroadcastID)
 		}
-		saved = saved.SelectRenditionTail(request.Rendition)
-		return saved.BroadcastID != request.BroadcastID || getLastUploadID(saved).precedes(request.getUploadID())
+		section := saved.SelectRenditionTail(request.Rendition)
+		return section.BroadcastID != request.BroadcastID || getLastUploadID(section).precedes(request.getUploadID())
 	}
 	for _, e := range s.window.byPosition {
 		if isAboveMissing(e.EntryHeader) {
