@@ -14,6 +14,7 @@ type responseGate struct {
 	stream  string
 	// takedownEpoch is the stream's Policy.TakedownEpoch at the arrival of request.
 	takedownEpoch uint64
+	receivedAt    time.Time
 
 	isDecided bool
 	refusal   error // Not nil once a refusal has replaced the response.
@@ -22,7 +23,7 @@ type responseGate struct {
 // decideResponse returns nil if the handler's response, which has status, may be sent.
 func (g *responseGate) decideResponse(status int) error {
 	if !g.isDecided && status < http.StatusMultipleChoices {
-		if g.refusal = g.guard.authorizeResponse(g.request, g.stream, g.takedownEpoch); g.refusal != nil {
+		if g.refusal = g.guard.authorizeResponse(g.request, g.stream, g.takedownEpoch, g.receivedAt); g.refusal != nil {
 			clear(g.writer.Header())
 			g.guard.writeRefusal(g.writer, g.request, g.refusal)
 		}

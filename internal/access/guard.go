@@ -45,6 +45,7 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 		next.ServeHTTP(writer, request)
 	default:
 		gate := &responseGate{writer: writer, guard: g, request: request, stream: stream, takedownEpoch: lease.Policy.TakedownEpoch}
+		gate.receivedAt = time.Now()
 		next.ServeHTTP(gate, request)
 	}
 }
@@ -69,8 +70,9 @@ func (g *Guard) getLease(stream string) Lease {
 }
 
 // authorizeResponse decides on the response to a request that has arrived without a lease, under takedownEpoch.
-func (g *Guard) authorizeResponse(request *http.Request, stream string, takedownEpoch uint64) error {
-	ctx, cancel := context.WithTimeout(request.Context(), leaseWaitTimeout)
+// The wait for a lease is part of the request's hold, so that a refusal keeps the deadline of the headers.
+func (g *Guard) authorizeResponse(request *http.Request, stream string, takedownEpoch uint64, receivedAt time.Time) error {
+	ctx, cancel := context.WithTimeout(request.Context(), min(leaseWaitTimeout, timeouts.HoldTime-time.Since(receivedAt)))
 	defer cancel()
 	lease := g.Leases.waitForLease(ctx, stream)
 	if !lease.IsValid() {

@@ -101,6 +101,19 @@ func TestNoKindOfWriteSucceedsWithoutALease(t *testing.T) {
 	})
 }
 
+func TestRefusalOfAHeldRequestKeepsTheDeadlineOfItsHeaders(t *testing.T) {
+	runWithServer(t, false, func(t *testing.T, s *testServer) {
+		startedAt := time.Now()
+		s.expectStatus(t, livePath, func(writer http.ResponseWriter, _ *http.Request) {
+			time.Sleep(timeouts.HoldTime)
+			writer.WriteHeader(http.StatusNoContent)
+		}, http.StatusServiceUnavailable)
+		if delay := time.Since(startedAt); delay > timeouts.HeaderDeadline {
+			t.Errorf("the refusal took %v, expected at most %v", delay, timeouts.HeaderDeadline)
+		}
+	})
+}
+
 func TestRedirectNeedsNoLease(t *testing.T) {
 	runWithServer(t, false, func(t *testing.T, s *testServer) {
 		startedAt := time.Now()
