@@ -161,6 +161,19 @@ func TestFullServerFarFromEtcdTellsOfflineFromFull(t *testing.T) {
 	})
 }
 
+// Without a directory node or an origin, nothing proves that no broadcast has followed the takedown.
+func TestUnconfirmedEndOfATakedownGetsNo204(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, server := f.joinViewers("a", 1)[0], f.servers["a"]
+		server.isPartitioned.Store(true)
+		f.isDirectoryDown.Store(true)
+		server.options.Router = distantRouter{f, time.Hour}
+		server.options.Hub.ApplyTakedown(testStream, 2, 100)
+		time.Sleep(time.Second)
+		f.expectStatus(link, http.StatusServiceUnavailable)
+	})
+}
+
 func TestResumeAfterTakedownGetsTheEnd(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.servers["b"].isPartitioned.Store(true) // It has no replica of the stream.

@@ -184,7 +184,9 @@ type idlePoll struct {
 	// hasEnded is true if the broadcast has ended. isEndFinal is true if a proof from after the request confirms that,
 	// and the viewer can get no further segment.
 	hasEnded, isEndFinal bool
-	isWithheld           bool
+	// isTakenDown is true if a takedown has caused that end.
+	isTakenDown bool
+	isWithheld  bool
 	// isJoin is true if the viewer has had no segment of the stream, and isUnknown if the stream has none and the viewer no token.
 	isJoin, isUnknown bool
 	awaitsRaid        bool
@@ -205,6 +207,8 @@ func decideIdleAction(idle idlePoll) responseAction {
 		return actionRefuseEnded
 	case idle.hasEnded && idle.isJoin && !idle.awaitsRaid: // A 204 would admit the viewer to a stream that is probably offline.
 		return actionRefuseStale
+	case idle.isTakenDown: // A 204 would keep the viewer, and a 410 would deny a new broadcast.
+		return actionRefuseStale
 	}
 	return actionNoContent
 }
@@ -216,6 +220,7 @@ func (p *poll) concludeIdlePoll(state *pollState) (decision, error) {
 	action := decideIdleAction(idlePoll{
 		hasEnded:      hasEnded,
 		isEndFinal:    hasEnded && !state.hasNext && !state.proven.IsEndUnconfirmed(p.receivedAt),
+		isTakenDown:   hasEnded && p.audience.replica.IsEndedByTakedown(),
 		isWithheld:    state.isWithheld,
 		isJoin:        p.after == 0,
 		isUnknown:     state.newest == nil && p.Token == "",
