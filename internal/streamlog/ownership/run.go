@@ -1,18 +1,17 @@
 package ownership
 
 import (
-	"net/http"
 	"strconv"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// RunFile describes a request of ffmpeg, which reads no response and so cannot choose a broadcast. The owner saves
+// RunFile describes a request of an encoder that reads no response, and so cannot choose a broadcast. The owner saves
 // a file only above the stream's metadata.RunMark. The zero value describes a request of another client.
 type RunFile struct {
 	metadata.RunID
-	// AwaitsPredecessor refuses the request with http.StatusTooEarly unless the previous file of its run is saved.
+	// AwaitsPredecessor refuses the request with api.NewEarlyFileProblem unless the previous file of its run is saved.
 	AwaitsPredecessor bool
 	// FollowsInterruption is true if a lower index has got api.ProblemBroadcastInterrupted, so that this file is not saved yet.
 	FollowsInterruption bool
@@ -36,7 +35,7 @@ func (q *requestQueue) getNextRunIndex(rendition string) uint64 {
 	return max(mark.NextIndex, nextIndex)
 }
 
-// addsRendition reports whether request is a file of the current run in a rendition that its broadcast lacks. ffmpeg does not
+// addsRendition reports whether request is a file of the current run in a rendition that its broadcast lacks. A run does not
 // announce its variants, and the renditions of a broadcast are fixed, so even a late file then starts another broadcast.
 func (q *requestQueue) addsRendition(request *Request) bool {
 	record := &q.stream.record
@@ -44,7 +43,7 @@ func (q *requestQueue) addsRendition(request *Request) bool {
 	return request.Rendition != "" && !found && request.Run.RunID == record.Run.RunID && record.Run.BroadcastID == record.BroadcastID
 }
 
-// assignRunBroadcast sets the BroadcastID of a request of ffmpeg. A run that outlasts its broadcast gets another one.
+// assignRunBroadcast sets the BroadcastID of a request with a RunFile. A run that outlasts its broadcast gets another one.
 func (q *requestQueue) assignRunBroadcast(request *queuedRequest) {
 	s := q.stream
 	if request.Run.Name == 0 || request.assigned != (entryKey{}) {
@@ -70,12 +69,11 @@ func (q *requestQueue) checkRun(request *Request) *api.Problem {
 	case run.KeyHash == mark.KeyHash && run.Name < mark.Name:
 		return api.NewSupersededRunProblem(run.Name, mark.Name)
 	case isSameRun && run.VariantHash != mark.VariantHash:
-		return api.NewInvalidRequest("run %d has a second variant, expected one playlist without -var_stream_map", run.Name)
+		return api.NewSecondVariantProblem(run.Name)
 	case isSameRun && !request.endsBroadcast() && request.Index < nextIndex && !q.mayBeMissing(request) && !q.addsRendition(request):
-		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed,
-			"file %d of run %d is late, expected at least file %d; each start of ffmpeg needs a higher run name in its URL", request.Index, run.Name, nextIndex)
+		return api.NewLateFileProblem(run.Name, request.Index, nextIndex)
 	case run.AwaitsPredecessor && !q.addsRendition(request) && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.endsBroadcast() && request.Index == nextIndex)):
-		return api.NewProblem(http.StatusTooEarly, api.ProblemUnavailable, "an earlier file of run %d has not arrived", run.Name)
+		return api.NewEarlyFileProblem(run.Name)
 	}
 	return nil
 }
