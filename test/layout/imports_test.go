@@ -17,6 +17,9 @@ type importRule struct {
 
 const protocolPackages = `internal/(ingest/(hlsupload|native)|ingress/(rtmp|srt)|playback/(hls|web))`
 
+// launcherPackage starts and signals the processes of every test system. Only launcherClient may import it against a rule.
+const launcherPackage, launcherClient = `internal/host/subprocess`, `test/blackbox/deployment`
+
 var importRules = []importRule{
 	{"a protocol does not know another", protocolPackages, protocolPackages},
 	{"the core does not know a protocol", `internal/(delivery|replica|placement|metadata|access|segment|cluster|streamlog|transport)(/.*)?`, protocolPackages},
@@ -28,6 +31,7 @@ var importRules = []importRule{
 	{"only commands, the lab and test clusters assemble nodes", `client|internal/(access|admin|delivery|ingest|ingress|metadata|placement|playback|replica|streamlog)(/.*)?`, `internal/node`},
 	{"the product does not depend on the lab", `cmd/bitlark|client|internal/[^l].*`, `internal/lab(/.*)?`},
 	{"the independent check uses only public interfaces", `test/blackbox(/.*)?`, `internal/.*`},
+	{"the launcher knows nothing of the product", launcherPackage, `client|internal/.*`},
 }
 
 func matchesPackage(pattern, name string) bool {
@@ -48,7 +52,7 @@ func TestPackagesFollowTheImportRules(t *testing.T) {
 			}
 			importerCount++
 			for _, imported := range names[1:] {
-				if matchesPackage(rule.forbidden, imported) {
+				if matchesPackage(rule.forbidden, imported) && (names[0] != launcherClient || imported != launcherPackage) {
 					t.Errorf("%s imports %s, against the rule that %s", names[0], imported, rule.reason)
 				}
 			}

@@ -1,4 +1,5 @@
-// Package subprocess runs child processes that do not outlive their parent.
+// Package subprocess runs child processes that do not outlive their parent, and sends signals to them. `bitlark dev`, the lab,
+// the end-to-end tests and the independent check all start and fail their nodes through it, so it imports nothing of the product.
 package subprocess
 
 import (
@@ -22,6 +23,11 @@ type Process struct {
 
 // StartProcess runs argv in its own process group, and appends its output to logPath.
 func StartProcess(argv []string, logPath string) (*Process, error) {
+	return StartLoggedCommand(exec.Command(argv[0], argv[1:]...), logPath)
+}
+
+// StartLoggedCommand is StartProcess for a prepared command.
+func StartLoggedCommand(command *exec.Cmd, logPath string) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o700); err != nil {
 		return nil, err
 	}
@@ -30,14 +36,17 @@ func StartProcess(argv []string, logPath string) (*Process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	return StartCommand(command)
 }
 
-// StartCommand runs command in its own process group.
+// StartCommand runs command in its own process group. Of command.SysProcAttr it keeps only the credential.
 func StartCommand(command *exec.Cmd) (*Process, error) {
-	command.SysProcAttr = newProcessAttributes()
+	attributes := newProcessAttributes()
+	if command.SysProcAttr != nil {
+		attributes.Credential = command.SysProcAttr.Credential
+	}
+	command.SysProcAttr = attributes
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start %q: %w", command.Path, err)
 	}

@@ -1,11 +1,9 @@
 package testcluster
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -18,24 +16,12 @@ import (
 func (c *Cluster) SignalNode(id string, signal syscall.Signal) {
 	c.t.Helper()
 	pid := c.GetNode(id).PID
-	if pid == 0 { // kill(0) would signal the test's own process group.
-		c.t.Fatalf("node %q has never been started", id)
+	if err := subprocess.SignalProcess(pid, signal); err != nil {
+		c.t.Fatalf("send %v to node %q: %v", signal, id, err)
 	}
-	c.checkError(syscall.Kill(pid, signal))
 	if signal == syscall.SIGSTOP { // On a busy machine, threads handle further requests after kill has returned.
-		testwait.WaitUntil(c.t, stopTimeout, func() error { return checkStopped(pid) })
+		testwait.WaitUntil(c.t, stopTimeout, func() error { return subprocess.CheckStopped(pid) })
 	}
-}
-
-// checkStopped fails if /proc shows a thread of process pid that is not stopped.
-func checkStopped(pid int) error {
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
-	for _, path := range paths {
-		if stat, err := os.ReadFile(path); err == nil && !bytes.Contains(stat, []byte(") T ")) {
-			return fmt.Errorf("%s = %.40q, expected state T", path, stat)
-		}
-	}
-	return err
 }
 
 // KillNode sends SIGKILL to node id and waits for its exit.
@@ -50,7 +36,7 @@ func (c *Cluster) WaitForExit(id string, timeout time.Duration) {
 	c.t.Helper()
 	pid := c.GetNode(id).PID
 	testwait.WaitUntil(c.t, timeout, func() error {
-		if syscall.Kill(pid, 0) == nil {
+		if subprocess.IsRunning(pid) {
 			return fmt.Errorf("node %q is still running", id)
 		}
 		return nil

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/host/subprocess"
 )
 
 // waitTimeout exceeds the 90 s for which a server may drain after SIGTERM.
@@ -23,7 +25,7 @@ type Local struct {
 	Cluster
 	binary        string
 	dataDirectory string
-	supervisor    *exec.Cmd
+	supervisor    *subprocess.Process
 	processIDs    map[string]int    // By node ID; a killed node has no entry.
 	groupIDs      map[string]uint32 // By node ID; empty without partitions.
 }
@@ -58,10 +60,10 @@ func StartLocal(binary, dataDirectory string, flags ...string) (*Local, error) {
 // StopCluster ends all processes of the cluster.
 func (l *Local) StopCluster() error {
 	for _, processID := range l.processIDs {
-		_ = syscall.Kill(processID, syscall.SIGKILL) // A node that has crashed is reported by CheckHealth.
+		_ = subprocess.SignalProcess(processID, syscall.SIGKILL) // A node that has crashed is reported by CheckHealth.
 	}
-	err := l.supervisor.Process.Signal(syscall.SIGTERM)
-	_ = l.supervisor.Wait() // The exit status reflects the killed nodes.
+	err := l.supervisor.Signal(syscall.SIGTERM)
+	<-l.supervisor.Exited // The exit status reflects the killed nodes.
 	return err
 }
 
@@ -72,7 +74,7 @@ func (l *Local) SignalNodes(nodes []Node, signal syscall.Signal) error {
 		if !isRunning {
 			return fmt.Errorf("send %v to %s: the node is not running", signal, node.ID)
 		}
-		if err := syscall.Kill(processID, signal); err != nil {
+		if err := subprocess.SignalProcess(processID, signal); err != nil {
 			return fmt.Errorf("send %v to %s: %w", signal, node.ID, err)
 		}
 	}
@@ -86,7 +88,7 @@ func (l *Local) StopNodes(nodes []Node, signal syscall.Signal) error {
 	}
 	for _, node := range nodes {
 		err := waitUntil(func() error {
-			if syscall.Kill(l.processIDs[node.ID], 0) == nil {
+			if subprocess.IsRunning(l.processIDs[node.ID]) {
 				return fmt.Errorf("%s is still running after %v", node.ID, signal)
 			}
 			return nil
@@ -102,12 +104,11 @@ func (l *Local) StopNodes(nodes []Node, signal syscall.Signal) error {
 // StartNodes starts stopped nodes from their argv, and waits until all are healthy.
 func (l *Local) StartNodes(nodes []Node) error {
 	for _, node := range nodes {
-		command, err := startProcess(node.Argv, filepath.Join(l.dataDirectory, "logs", node.ID+".log"), l.groupIDs[node.ID])
+		process, err := startProcess(node.Argv, filepath.Join(l.dataDirectory, "logs", node.ID+".log"), l.groupIDs[node.ID])
 		if err != nil {
 			return err
 		}
-		l.processIDs[node.ID] = command.Process.Pid
-		go command.Wait() //nolint:errcheck // Reaps the process, which always ends by a signal.
+		l.processIDs[node.ID] = process.Pid
 	}
 	return l.CheckHealth(nodes)
 }
@@ -164,18 +165,12 @@ func (l *Local) CheckHealth(nodes []Node) error {
 }
 
 // startProcess keeps the group ID of this process if groupID is 0.
-func startProcess(argv []string, logPath string, groupID uint32) (*exec.Cmd, error) {
-	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer logFile.Close()
+func startProcess(argv []string, logPath string, groupID uint32) (*subprocess.Process, error) {
 	command := exec.Command(argv[0], argv[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
 	if groupID != 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: groupID}}
 	}
-	return command, command.Start()
+	return subprocess.StartLoggedCommand(command, logPath)
 }
 
 func waitUntil(checkCondition func() error) error {
