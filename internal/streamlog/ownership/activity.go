@@ -91,8 +91,9 @@ func (n *Node) encodeWallTime(instant time.Time) int64 {
 }
 
 // findOverdueSince returns since when the broadcast is known to be overdue at the end of the epoch, or the zero time.
-// The record's mark counts only in a forced failover without an unreported holder. That forced failover ends the broadcast anyway, so an outdated mark
-// or a wrong clock can only shorten the time for which viewers await the next one.
+// The record's mark counts only in a forced failover without an unreported holder.
+// That forced failover ends the broadcast anyway, so an outdated mark or a wrong clock can only shorten the time for which viewers
+// await the next one.
 func (b *broadcastActivity) findOverdueSince(reason Reason) time.Time {
 	s := b.stream
 	switch recovery := s.recoverer.recovery; {
@@ -106,7 +107,9 @@ func (b *broadcastActivity) findOverdueSince(reason Reason) time.Time {
 }
 
 func (r *recovery) hasReportWithEntries() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(r.tailReports)), func(report *tailReport) bool { return report.hasEntries || report.mayBeTorn })
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.tailReports)), func(report *tailReport) bool {
+		return report.hasEntries || report.mayBeTorn
+	})
 }
 
 // getIdleTime returns the IdleTime for the successor of the epoch, whose last segment is tail.
@@ -123,7 +126,8 @@ func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.EntryHeader
 	default:
 		idleUntil := s.coordinator.transition.startedAt
 		if reason == ReasonFailover {
-			if idleUntil = timing.GetEarlier(s.detector.unresponsiveSince, timing.GetEarlier(idleUntil, b.getTimeoutAt())); s.role == roleBackup {
+			idleUntil = timing.GetEarlier(s.detector.unresponsiveSince, timing.GetEarlier(idleUntil, b.getTimeoutAt()))
+			if s.role == roleBackup {
 				idleUntil = idleUntil.Add(-publisherFailoverTime)
 			}
 		}
@@ -137,7 +141,8 @@ func (b *broadcastActivity) getIdleTime(reason Reason, tail metadata.EntryHeader
 
 // getReportedIdleTime returns TailReport.IdleNanos. newest, which may be nil, is this server's newest entry of epoch.
 func (b *broadcastActivity) getReportedIdleTime(epoch uint64, newest *entry) time.Duration {
-	if mark := b.formerOverdueMark; !mark.idleSince.IsZero() && mark.epoch == epoch && (newest == nil || newest.GetPosition() <= mark.position) {
+	if mark := b.formerOverdueMark; !mark.idleSince.IsZero() && mark.epoch == epoch &&
+		(newest == nil || newest.GetPosition() <= mark.position) {
 		return max(b.stream.node.now.Sub(mark.idleSince), 0)
 	}
 	return 0
@@ -191,7 +196,8 @@ func (b *broadcastActivity) restartIdleTimers(previous metadata.StreamRecord, pr
 	if previousRole == roleNone || !isSameBroadcast {
 		b.idleSince = now
 	} else if previousRole == roleBackup && s.role == roleOwner {
-		if b.idleSince = now.Add(publisherFailoverTime); record.HasHeartbeats {
+		b.idleSince = now.Add(publisherFailoverTime)
+		if record.HasHeartbeats {
 			b.idleSince = now.Add(heartbeatFailoverTime)
 		}
 	}
@@ -214,7 +220,9 @@ func (b *broadcastActivity) restartIdleTimers(previous metadata.StreamRecord, pr
 func (b *broadcastActivity) observeUpload(request *Request) {
 	s := b.stream
 	if !request.endsBroadcast() && request.BroadcastID == s.record.BroadcastID && !request.isOriginOf(s.tail) {
-		b.lastUploadAt, b.idleSince, b.inheritedTimeoutAt = s.node.now, s.node.now, time.Time{}
+		b.lastUploadAt = s.node.now
+		b.idleSince = s.node.now
+		b.inheritedTimeoutAt = time.Time{}
 	}
 }
 

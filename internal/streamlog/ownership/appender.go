@@ -86,7 +86,8 @@ func (a *appender) canStartEntry() bool {
 // startEntry writes header, which has the next position, to the owner's disk.
 func (a *appender) startEntry(header metadata.EntryHeader, body []byte) {
 	a.pending = &unsavedEntry{EntryHeader: header, body: body}
-	// This precedes the write, from which an unreported holder could later restore the segment. A retried part or section could not restore its entry.
+	// This precedes the write, from which an unreported holder could later restore the segment.
+	// A retried part or section could not restore its entry.
 	if header.PartCount == 0 && header.Multiplex == nil {
 		a.announceAssignment(header)
 	}
@@ -131,7 +132,8 @@ func (a *appender) handleAppend(header metadata.EntryHeader, body []byte) {
 	case header.GetPosition() <= s.tail.GetPosition():
 		a.sendAppendAck()
 	case s.isOpen() && a.pending == nil && header.GetPosition() == s.getNextPosition():
-		if a.pending = received; header.GetBodySize() > 0 {
+		a.pending = received
+		if header.GetBodySize() > 0 {
 			s.activity.observeAppend(received.replicatingAt)
 		}
 		stored := newEntry(now, header, true)
@@ -206,7 +208,8 @@ func (a *appender) publishSection(section metadata.Section, body []byte, savedAt
 			return
 		}
 		parts := published.openParts
-		if published.openParts = nil; len(parts) != section.PartCount {
+		published.openParts = nil
+		if len(parts) != section.PartCount {
 			return
 		}
 		whole.Body = make([]byte, 0, section.Size)

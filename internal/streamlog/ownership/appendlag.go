@@ -31,7 +31,8 @@ func (a *appender) computeAppendLag() (backupLag, diskLag time.Duration) {
 	appendTime := appendTimeout - a.pending.timeoutAt.Sub(n.now) // Without the stalls of this process.
 	roundTrip := n.openPeer(s.record.Backup.ID).roundTrip.getValue(n.now)
 	// The owner writes twice: the segment and its commit marker.
-	return max(state.backupLag+appendTime-roundTrip-allowedTime, 0), max(state.diskLag+state.writeTime-max(allowedTime, 2*timeouts.PathAllowance), 0)
+	return max(state.backupLag+appendTime-roundTrip-allowedTime, 0),
+		max(state.diskLag+state.writeTime-max(allowedTime, 2*timeouts.PathAllowance), 0)
 }
 
 // recordAppendLag precedes the commit of the owner's pending segment.
@@ -62,7 +63,8 @@ func (a *appender) checkAppendLag() {
 func (n *Node) HandleUnreachableOwner(now time.Time, name string, epoch uint64, waitTime time.Duration) {
 	n.beginEvent(now)
 	s := n.findHeldStream(name, epoch)
-	if s != nil && s.role == roleBackup && now.Sub(s.activity.idleSince) > s.tail.Duration+waitTime && !now.Before(s.appender.nextLagFailoverAt) {
+	if s != nil && s.role == roleBackup && now.Sub(s.activity.idleSince) > s.tail.Duration+waitTime &&
+		!now.Before(s.appender.nextLagFailoverAt) {
 		s.appender.appendLag.replaceUntil, s.appender.nextLagFailoverAt = now.Add(rebalanceTimeout), now.Add(rebalanceDelay)
 	}
 	n.endEvent(s)
@@ -90,7 +92,8 @@ func (n *Node) TakeSaveDelayGrowth() time.Duration {
 func (a *appender) getSaveDelay() time.Duration {
 	s := a.stream
 	pending := a.pending
-	if s.role != roleOwner || pending == nil || !pending.replicating || s.tail.Epoch != s.record.Epoch || s.detector.confirmedAt.Before(pending.replicatingAt) {
+	if s.role != roleOwner || pending == nil || !pending.replicating || s.tail.Epoch != s.record.Epoch ||
+		s.detector.confirmedAt.Before(pending.replicatingAt) {
 		return 0
 	}
 	return max(s.node.now.Sub(pending.replicatingAt)-timeouts.PathAllowance, 0)

@@ -49,7 +49,8 @@ func listObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID, reg
 		for _, member := range ranking[:min(len(ranking), serversPerRegion)] {
 			ids = append(ids, member.ID)
 		}
-		if regionCount -= min(len(ranking), 1); regionCount == 0 {
+		regionCount -= min(len(ranking), 1)
+		if regionCount == 0 {
 			break
 		}
 	}
@@ -94,7 +95,8 @@ func (n *Node) sendAssignment(to cluster.NodeID, stream string, header metadata.
 // handleAssignment records the announcement of an owner, or an observer's answer to a query.
 func (n *Node) handleAssignment(stream string, header metadata.EntryHeader) {
 	known := n.assignments[stream]
-	if header.GetPosition() <= n.getAssignment(stream, header.Epoch).GetPosition() || (known == nil && len(n.assignments) >= maxObservedStreams) {
+	if header.GetPosition() <= n.getAssignment(stream, header.Epoch).GetPosition() ||
+		(known == nil && len(n.assignments) >= maxObservedStreams) {
 		return
 	}
 	known = slices.DeleteFunc(known, func(other assignment) bool { return other.Epoch == header.Epoch })
@@ -105,7 +107,9 @@ func (n *Node) handleAssignment(stream string, header metadata.EntryHeader) {
 // queryObservers asks for the newest assignment of the epoch of the unresolved range r.
 func (rc *recoverer) queryObservers(r metadata.EpochRange) {
 	for _, id := range listObservers(rc.stream.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
-		rc.stream.sendMessage(id, &logpb.Message{Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}}}, nil)
+		rc.stream.sendMessage(id, &logpb.Message{
+			Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}},
+		}, nil)
 	}
 }
 
@@ -132,7 +136,8 @@ func (n *Node) expireAssignments() {
 	n.assignmentsScannedAt = n.now
 	n.expireBallots()
 	for stream, known := range n.assignments {
-		if n.assignments[stream] = slices.DeleteFunc(known, func(a assignment) bool { return n.now.After(a.expiresAt) }); len(n.assignments[stream]) == 0 {
+		n.assignments[stream] = slices.DeleteFunc(known, func(a assignment) bool { return n.now.After(a.expiresAt) })
+		if len(n.assignments[stream]) == 0 {
 			delete(n.assignments, stream)
 		}
 	}

@@ -84,11 +84,14 @@ func (q *requestQueue) awaitBitrateChange(upload *Request) bool {
 // if the metadata store fails before the swap.
 func (q *requestQueue) recordDeclaration() {
 	s := q.stream
-	if (q.bitrateChange.bitrateBps == 0 && !s.hasUnrecordedStart()) || s.role != roleOwner || !s.isOpen() || s.coordinator.transition != nil || !s.access.canSwap() {
+	if (q.bitrateChange.bitrateBps == 0 && !s.hasUnrecordedStart()) || s.role != roleOwner || !s.isOpen() ||
+		s.coordinator.transition != nil || !s.access.canSwap() {
 		return
 	}
 	next, declared := s.record, q.getDeclaration()
-	next.BitrateBps, next.Renditions, next.AwaitsSegment = declared.bitrateBps, declared.renditions, false
+	next.BitrateBps = declared.bitrateBps
+	next.Renditions = declared.renditions
+	next.AwaitsSegment = false
 	s.access.updateRecord(next)
 }
 

@@ -30,7 +30,8 @@ func (q *requestQueue) findRequestedChange() *Request {
 	}
 	request := &q.queued[index].Request
 	isCurrent := request.BroadcastID == s.record.BroadcastID
-	if (request.endsBroadcast() && q.takesStreamOffline(request)) || (!request.endsBroadcast() && !isCurrent && q.checkUpload(request) == nil) {
+	if (request.endsBroadcast() && q.takesStreamOffline(request)) ||
+		(!request.endsBroadcast() && !isCurrent && q.checkUpload(request) == nil) {
 		return request
 	}
 	return nil

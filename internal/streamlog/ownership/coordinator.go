@@ -174,7 +174,8 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	if !n.canHold() {
 		owners = append(owners, getRanking(n.self.ID)...)
 	}
-	if owner = co.selectCandidate(owners, tail); owner == nil {
+	owner = co.selectCandidate(owners, tail)
+	if owner == nil {
 		return nil, nil
 	}
 
@@ -198,7 +199,8 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	if co.findReason() == ReasonRebalance && co.isRegionMoveDue() {
 		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
 	}
-	if backup = co.selectCandidate(backups, tail); backup == nil {
+	backup = co.selectCandidate(backups, tail)
+	if backup == nil {
 		return nil, nil
 	}
 	return owner, backup

@@ -52,7 +52,9 @@ func (r *repair) trackPartner() {
 	}
 	if partner := s.getPartner(); partner != loss.partner {
 		if loss.partnerLacksSince.IsZero() {
-			loss.partnerLacksSince, loss.formerPartner, loss.spareAt = loss.partnerHeardAt, loss.partner, time.Time{}
+			loss.partnerLacksSince = loss.partnerHeardAt
+			loss.formerPartner = loss.partner
+			loss.spareAt = time.Time{}
 		}
 		loss.partner, loss.inheritedSince = partner, loss.getSelfLacksSince()
 	}
@@ -123,11 +125,14 @@ func (r *repair) handleRepairStatus(status *logpb.StreamStatus) {
 	}
 	loss.uncopiedRanges = loss.uncopiedRanges.intersectRanges(status.MissingRanges)
 	if !status.IsRepairing {
-		loss.partnerLacksSince, loss.formerPartner, loss.uncopiedRanges = time.Time{}, metadata.Holder{}, nil
+		loss.partnerLacksSince = time.Time{}
+		loss.formerPartner = metadata.Holder{}
+		loss.uncopiedRanges = nil
 	} else if loss.partnerLacksSince.IsZero() {
 		loss.partnerLacksSince = s.node.now
 	}
-	if loss.selfLacksSince = (time.Time{}); status.CopyLossNanos > 0 {
+	loss.selfLacksSince = (time.Time{})
+	if status.CopyLossNanos > 0 {
 		loss.selfLacksSince = s.node.now.Add(-time.Duration(status.CopyLossNanos))
 	}
 }

@@ -93,7 +93,8 @@ func (d *failureDetector) handlePartnerRevision(revision int64) {
 func (d *failureDetector) hasPartnerFailed() bool {
 	s := d.stream
 	now := s.node.now
-	isOverdue := s.appender.isAppendOverdue() || now.Before(s.appender.appendLag.replaceUntil) || now.Sub(d.unresponsiveSince) > s.node.getSilenceTimeout(s.getPartner().ID)
+	isOverdue := s.appender.isAppendOverdue() || now.Before(s.appender.appendLag.replaceUntil) ||
+		now.Sub(d.unresponsiveSince) > s.node.getSilenceTimeout(s.getPartner().ID)
 	return d.partnerRestarted || (isOverdue && !d.mayPartnerBeSlow())
 }
 

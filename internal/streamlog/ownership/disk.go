@@ -103,7 +103,8 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 		return
 	}
 	written := s.window.entries[entryKey{key.Epoch, key.Number}]
-	if written.isWriting = false; err == nil {
+	written.isWriting = false
+	if err == nil {
 		written.readFailure, written.isUnsynced = readFailureNone, false
 		s.window.markDurable(written)
 	} else {
@@ -156,7 +157,8 @@ func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure
 	n.beginEvent(now)
 	s := n.streamsByName[key.Stream]
 	if s == nil || !s.window.isDurable(entryKey{key.Epoch, key.Number}) {
-		if retained := n.retainedEntries[streamPosition{key.Stream, key.Number}]; retained != nil && retained.durable && retained.Epoch == key.Epoch {
+		if retained := n.retainedEntries[streamPosition{key.Stream, key.Number}]; retained != nil &&
+			retained.durable && retained.Epoch == key.Epoch {
 			retained.readFailure = failure // Another server then sends its copy.
 		}
 		return

@@ -177,11 +177,11 @@
 //
 // # Tests
 //
-// The tests check the invariants in seeded fault schedules, in exhaustive models, and with each safety rule removed
-// from the source:
+// The tests check the invariants in seeded fault schedules, whose failures print their -seed; with each safety rule
+// removed from the source; in every state of the models of the takeover, the voters, parts and renditions; and on processes:
 //
-//	go test ./internal/streamlog/ownership -schedules 3000 -timeout 30m             # seeded fault schedules; a failure prints its -seed
-//	go test ./internal/streamlog/ownership -run Detects -mutations -timeout 30m     # removes each safety rule, and expects a violation
-//	go test ./internal/streamlog/ownership -run Model -model-restarts 2 -model-steps 8   # every state of the takeover, the voters, parts and renditions
+//	go test ./internal/streamlog/ownership -schedules 3000 -timeout 30m
+//	go test ./internal/streamlog/ownership -run Detects -mutations -timeout 30m
+//	go test ./internal/streamlog/ownership -run Model -model-restarts 2 -model-steps 8
 //	go test ./test/e2e -run 'WindowSurvives|MetadataStore|InsideASegment' -ingest-full-length -timeout 20m
 package ownership

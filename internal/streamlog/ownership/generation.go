@@ -35,7 +35,8 @@ const (
 func (h HeldStream) BuildRestoredRecord(now time.Time) metadata.StreamRecord {
 	record := h.Record
 	if !h.CurrentAt.IsZero() && now.Sub(h.CurrentAt) > Retention {
-		if record.Live = false; record.BroadcastID != "" {
+		record.Live = false
+		if record.BroadcastID != "" {
 			record.PresumedEnd, record.BroadcastID = metadata.HashBroadcastID(record.BroadcastID), ""
 		}
 	}
@@ -56,7 +57,8 @@ func (s *stream) buildHeldStream(savedPosition uint64) HeldStream {
 		CurrentAt: s.node.getWallTime(s.detector.getCurrentAt()).Truncate(currentAtPrecision),
 	}
 	if mark := s.activity.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
-		held.IdleSince, held.IdlePosition = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision-1).Truncate(idleSincePrecision), mark.position
+		held.IdleSince = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision - 1).Truncate(idleSincePrecision)
+		held.IdlePosition = mark.position
 	}
 	return held
 }

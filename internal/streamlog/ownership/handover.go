@@ -28,7 +28,9 @@ func (h Handover) IsStoredBy(holder *logpb.DescribeResponse) bool {
 		return false
 	}
 	stored := positionRanges(holder.StoredRanges)
-	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Positions, func(position uint64) bool { return !stored.containsPosition(position) })
+	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Positions, func(position uint64) bool {
+		return !stored.containsPosition(position)
+	})
 }
 
 // ListHandovers returns the streams that a drain must wait for. isRemoved reports whether a takedown has removed a segment.
@@ -38,7 +40,8 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 	for _, s := range n.streams {
 		hasSegments := false
 		for key := range s.window.entries { // A restart finds removed entries in the log.
-			if hasSegments = !isRemoved(s.name, key.position); hasSegments {
+			hasSegments = !isRemoved(s.name, key.position)
+			if hasSegments {
 				break
 			}
 		}
@@ -46,7 +49,9 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
 		case hasSegments && !s.isUnassigned():
-			handovers = append(handovers, Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition))})
+			handovers = append(handovers, Handover{
+				Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition)),
+			})
 		}
 	}
 	for name, headers := range n.ListUnrecorded(isRemoved) {

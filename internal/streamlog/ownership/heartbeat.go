@@ -94,7 +94,8 @@ func (n *Node) sendPings() {
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
 		isInRepair := p.repairRates.neededBps > 0 || p.repairRates.requested.getBps(n.now) > 0 // A former holder pings nobody.
-		return !isInRepair && slices.Max(p.pendingFetchBytes[:]) == 0 && n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
+		return !isInRepair && slices.Max(p.pendingFetchBytes[:]) == 0 &&
+			n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
 	})
 }
 

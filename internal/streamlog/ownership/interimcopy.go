@@ -144,7 +144,10 @@ func (c *interimCopy) handleOffer(from cluster.NodeID, offer *logpb.CopyOffer) {
 	if len(offer.Runs) == 0 || s.role != roleNone || (from != c.source && len(c.fetchedSince) > 0) { // A holder has its repair.
 		return
 	}
-	s.keepUntil, c.source, c.offeredAt, c.queue = now.Add(idleStateLifetime), from, now, nil
+	s.keepUntil = now.Add(idleStateLifetime)
+	c.source = from
+	c.offeredAt = now
+	c.queue = nil
 	for _, run := range offer.Runs {
 		for position := run.First; position <= run.Last; position++ {
 			if key := (entryKey{run.Epoch, position}); c.needsEntry(key) {
@@ -172,7 +175,8 @@ func (c *interimCopy) advanceFetches() {
 	})
 	for len(c.queue) > 0 && len(c.fetchedSince) < maxFetchesPerStream && !n.now.Before(c.pausedUntil) {
 		key := c.queue[len(c.queue)-1]
-		if c.queue = c.queue[:len(c.queue)-1]; !c.fetchedSince[key].IsZero() || !c.needsEntry(key) {
+		c.queue = c.queue[:len(c.queue)-1]
+		if !c.fetchedSince[key].IsZero() || !c.needsEntry(key) {
 			continue
 		}
 		if c.fetchedSince == nil {

@@ -37,7 +37,8 @@ func (n *Node) hasLease() bool { return n.now.Sub(n.isolation.contactAt) <= isol
 // votes, or by a lease that it has held since a read of the record or since votes.
 func (d *failureDetector) isVerified() bool {
 	n, votedAt := d.stream.node, d.getVotedAt()
-	return n.now.Sub(votedAt) <= isolationTimeout || (n.hasLease() && !timing.GetLater(d.stream.access.verifiedAt, votedAt).Before(n.isolation.isolatedAt))
+	return n.now.Sub(votedAt) <= isolationTimeout ||
+		(n.hasLease() && !timing.GetLater(d.stream.access.verifiedAt, votedAt).Before(n.isolation.isolatedAt))
 }
 
 // isTrusted reports whether a forced failover cannot have closed the epoch. A forced failover requires the silence of

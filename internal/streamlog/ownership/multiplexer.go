@@ -67,10 +67,12 @@ func newMultiplexer(s *stream, first *queuedRequest) *multiplexer {
 func (m *multiplexer) offerUpload(request *queuedRequest) {
 	q := &m.stream.requests
 	renditionIndex, found := m.header.Renditions.FindIndex(request.Rendition)
-	if !found || m.isDecided[renditionIndex] || request.BroadcastID != m.stream.record.BroadcastID || q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) {
+	if !found || m.isDecided[renditionIndex] || request.BroadcastID != m.stream.record.BroadcastID ||
+		q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) {
 		return
 	}
-	if m.bodySize+len(request.Body) > m.stream.node.maxSegmentBytes || !q.hasCurrentKey(request) || q.raisesBitrate(&request.Request) || q.checkUpload(&request.Request) != nil {
+	if m.bodySize+len(request.Body) > m.stream.node.maxSegmentBytes || !q.hasCurrentKey(request) ||
+		q.raisesBitrate(&request.Request) || q.checkUpload(&request.Request) != nil {
 		m.isDecided[renditionIndex] = true
 		return
 	}
@@ -88,7 +90,10 @@ func (m *multiplexer) addUpload(request *queuedRequest) {
 			return
 		}
 		if m.maySkipOthersUploads(renditionIndex, &request.Request) {
-			m.beginNumber(&Request{BroadcastID: request.BroadcastID, Index: m.header.Index + 1, Upload: Upload{Duration: m.estimateDuration(), ContentType: request.ContentType}})
+			m.beginNumber(&Request{
+				BroadcastID: request.BroadcastID, Index: m.header.Index + 1,
+				Upload: Upload{Duration: m.estimateDuration(), ContentType: request.ContentType},
+			})
 		} else {
 			m.beginNumber(&request.Request)
 		}
@@ -131,7 +136,8 @@ func (m *multiplexer) maySkipOthersUploads(renditionIndex int, upload *Request) 
 // estimateDuration returns the duration of a segment that no rendition has completed.
 func (m *multiplexer) estimateDuration() (duration time.Duration) {
 	for _, tail := range m.header.Multiplex.Tails {
-		if duration = max(duration, tail.Duration); tail.Open != nil {
+		duration = max(duration, tail.Duration)
+		if tail.Open != nil {
 			duration = max(duration, tail.Open.PreviousDuration)
 		}
 	}
@@ -142,8 +148,12 @@ func (m *multiplexer) estimateDuration() (duration time.Duration) {
 func (m *multiplexer) beginNumber(upload *Request) {
 	renditions, multiplex := m.header.Renditions, m.header.Multiplex
 	begun := m.stream.appender.beginSegment(m.header, upload)
-	m.header = metadata.EntryHeader{Multiplex: multiplex, Section: metadata.Section{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index}}
-	m.header.Renditions, m.header.ContentType, m.header.PeakBitrateBps = renditions, "", 0
+	m.header = metadata.EntryHeader{
+		Multiplex: multiplex, Section: metadata.Section{Info: begun.Info, BroadcastID: begun.BroadcastID, Index: begun.Index},
+	}
+	m.header.Renditions = renditions
+	m.header.ContentType = ""
+	m.header.PeakBitrateBps = 0
 	multiplex.Pending = append(multiplex.Pending, metadata.PendingNumber{
 		Number: begun.Number, Index: begun.Index, StartPosition: m.position, ContentType: begun.ContentType,
 		Discontinuity: begun.Discontinuity, DiscontinuityCount: begun.DiscontinuityCount, ProgramTimeNanos: begun.ProgramTimeNanos,
@@ -169,7 +179,9 @@ func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLos
 		}}
 		continuePeakBitrate(&section, previous)
 	}
-	section.Epoch, section.PositionOffset, section.BodyOffset = m.stream.record.Epoch, m.position-section.Number, m.bodySize
+	section.Epoch = m.stream.record.Epoch
+	section.PositionOffset = m.position - section.Number
+	section.BodyOffset = m.bodySize
 	return section
 }
 
@@ -187,7 +199,9 @@ func (m *multiplexer) closeRendition(renditionIndex int) {
 	previous, pending := m.header.Multiplex.Tails[renditionIndex], m.header.Multiplex.FindNextPending(renditionIndex)
 	section := m.openSection(renditionIndex, pending.ContentType, false)
 	if section.PartCount == 0 {
-		section.IsGap, section.FollowsGap, section.Duration = true, false, pending.Duration
+		section.IsGap = true
+		section.FollowsGap = false
+		section.Duration = pending.Duration
 		if pending.Duration == 0 { // No rendition has content.
 			section.Duration = m.estimateDuration()
 		}
@@ -226,12 +240,15 @@ func (m *multiplexer) addSection(section metadata.Section, bodies ...[]byte) {
 
 func (m *multiplexer) finishEntry() metadata.EntryHeader {
 	header, multiplex := m.header, m.header.Multiplex
-	header.Epoch, header.PositionOffset, header.WindowStart = m.stream.record.Epoch, m.position-header.Number, header.Number
+	header.Epoch = m.stream.record.Epoch
+	header.PositionOffset = m.position - header.Number
+	header.WindowStart = header.Number
 	nextNumber := header.Number + 1
 	for _, tail := range multiplex.Tails {
 		header.WindowStart, nextNumber = min(header.WindowStart, tail.WindowStart), min(nextNumber, tail.GetNextNumber())
 	}
-	if multiplex.Pending = slices.DeleteFunc(multiplex.Pending, func(pending metadata.PendingNumber) bool { return pending.Number < nextNumber }); len(multiplex.Pending) == 0 {
+	multiplex.Pending = slices.DeleteFunc(multiplex.Pending, func(pending metadata.PendingNumber) bool { return pending.Number < nextNumber })
+	if len(multiplex.Pending) == 0 {
 		multiplex.Pending = nil
 	}
 	return header

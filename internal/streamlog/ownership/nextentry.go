@@ -45,7 +45,9 @@ func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) 
 	continues := isSameBroadcast && previous.Index+1+upload.UnusedIndexCount == upload.Index && previous.Number+1 == number &&
 		!previous.IsClosedShort() && !upload.hasDiscontinuity()
 	section := metadata.Section{
-		Info:  segment.Info{Number: number, PreviousNumber: previous.GetWholeNumber(), Discontinuity: !continues && number > 1, ContentType: upload.ContentType},
+		Info: segment.Info{
+			Number: number, PreviousNumber: previous.GetWholeNumber(), Discontinuity: !continues && number > 1, ContentType: upload.ContentType,
+		},
 		Epoch: s.record.Epoch, PositionOffset: s.getNextPosition() - number, BroadcastID: upload.BroadcastID, Index: upload.Index,
 		Open: &metadata.OpenSegment{},
 	}
@@ -58,7 +60,9 @@ func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) 
 // continuePeakBitrate gives begun, which has no content, the measurements of previous in the same broadcast.
 func continuePeakBitrate(begun *metadata.Section, previous metadata.Section) {
 	if previous.BroadcastID == begun.BroadcastID {
-		begun.PeakBitrateBps, begun.Open.PreviousSize, begun.Open.PreviousDuration = previous.PeakBitrateBps, previous.Size, previous.Duration
+		begun.PeakBitrateBps = previous.PeakBitrateBps
+		begun.Open.PreviousSize = previous.Size
+		begun.Open.PreviousDuration = previous.Duration
 	}
 }
 
@@ -98,7 +102,9 @@ func (a *appender) closeSegment(section *metadata.Section, digest segment.Digest
 	previous := segment.Info{Size: section.Open.PreviousSize, Duration: section.Open.PreviousDuration}
 	section.PeakBitrateBps = max(section.PeakBitrateBps, computeBitrate(previous, section.Info))
 	section.DurationPeaks, section.WindowStart = section.DurationPeaks.AddSegment(section.Number, section.Duration), a.getWindowStart()
-	section.Digest, section.Checksum, section.Open = digest, checksum, nil
+	section.Digest = digest
+	section.Checksum = checksum
+	section.Open = nil
 }
 
 // closeShort starts the entry that closes the open segment before its last part. It has no body.

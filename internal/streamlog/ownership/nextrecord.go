@@ -16,10 +16,15 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	s := co.stream
 	previous := s.record
 	next := previous
-	next.Stream, next.Epoch, next.Retired = s.name, previous.Epoch+1, false
-	next.Owner, next.Backup, next.Tail = owner, backup, s.tail
+	next.Stream = s.name
+	next.Epoch = previous.Epoch + 1
+	next.Retired = false
+	next.Owner = owner
+	next.Backup = backup
+	next.Tail = s.tail
 	voters := s.node.voters.getVoters(co.transition.roster, owner.ID, backup.ID)
-	next.Voters, next.ForcedFailoverQuorum, next.ColocatedVoters = voters.processes, countForcedFailoverQuorum(len(voters.processes)), voters.colocated
+	next.Voters, next.ForcedFailoverQuorum, next.ColocatedVoters =
+		voters.processes, countForcedFailoverQuorum(len(voters.processes)), voters.colocated
 	next.PreviousVoters, next.PreviousForcedFailoverQuorum = nil, 0
 	s.recoverer.addStopConditions(reason, &next)
 	if unsaved != nil && reason != ReasonResolve {
@@ -48,14 +53,17 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Epoch = max(next.Epoch, minNumber+1)
 	continueAbove(&next, minNumber)
 	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
-	if next.IsUnsealed = s.recoverer.recovery != nil || s.isUnassigned(); next.IsUnsealed {
+	next.IsUnsealed = s.recoverer.recovery != nil || s.isUnassigned()
+	if next.IsUnsealed {
 		continueAbove(&next, previous.ColdStartMinimum)
 	}
 
 	duration := next.Tail.Duration
 	next.AwaitsSegment = previous.AwaitsSegment && (previous.BroadcastID == "" || next.Tail.BroadcastID != previous.BroadcastID)
 	if change := s.requests.bitrateChange; change.bitrateBps != 0 {
-		next.BitrateBps, next.Renditions, next.AwaitsSegment = change.bitrateBps, change.renditions, false
+		next.BitrateBps = change.bitrateBps
+		next.Renditions = change.renditions
+		next.AwaitsSegment = false
 	}
 	if change := s.requests.findBroadcastChange(); reason == ReasonBroadcast && change != nil {
 		next.Run = s.requests.buildRunMark(change)
@@ -63,9 +71,15 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 			next.BroadcastID = ""
 		}
 		endBroadcast(&next)
-		if next.Live, next.IdleTime, next.OverdueSinceNanos = !change.endsBroadcast(), 0, 0; next.Live {
+		next.Live = !change.endsBroadcast()
+		next.IdleTime = 0
+		next.OverdueSinceNanos = 0
+		if next.Live {
 			declared := s.requests.declareStart(change)
-			next.BroadcastID, next.BitrateBps, next.Renditions, duration = change.BroadcastID, declared.bitrateBps, declared.renditions, change.Duration
+			next.BroadcastID = change.BroadcastID
+			next.BitrateBps = declared.bitrateBps
+			next.Renditions = declared.renditions
+			duration = change.Duration
 			next.HasHeartbeats, next.AwaitsSegment = change.Kind == KindOpen, change.Kind == KindOpen && !previous.GetLocation().Live
 		}
 	}

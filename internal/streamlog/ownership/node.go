@@ -241,7 +241,8 @@ func (n *Node) beginEvent(now time.Time) {
 	n.now = now
 	if gap > stallThreshold {
 		stall := gap - TickInterval
-		if n.stall.observeDelay(now, stall); stall > silenceTimeout {
+		n.stall.observeDelay(now, stall)
+		if stall > silenceTimeout {
 			n.pauseEndedAt = now
 		}
 		for _, s := range n.streams {

@@ -107,10 +107,12 @@ func (p *participant) handleTailQuery(from cluster.NodeID, tailQuery *logpb.Tail
 		}
 		answer.IdleNanos = int64(s.activity.getReportedIdleTime(tailQuery.Epoch, newest))
 		answer.MayLackTail = isRestarted && s.node.mayLackEntries && (newest == nil || newest.precedesDamage)
-		answer.HasEntries = answer.HasEntries && !s.window.hasOmittedTail(tailQuery.Epoch, newest) && (!answer.MayLackTail || !s.node.hasConfirmedDamage)
+		answer.HasEntries = answer.HasEntries && !s.window.hasOmittedTail(tailQuery.Epoch, newest) &&
+			(!answer.MayLackTail || !s.node.hasConfirmedDamage)
 	}
 	if newest != nil {
-		if answer.Newest = logpb.EncodeSegment(newest.EntryHeader); !newest.isIntact() {
+		answer.Newest = logpb.EncodeSegment(newest.EntryHeader)
+		if !newest.isIntact() {
 			answer.StateId = 0 // The coordinator must send the tail again.
 		}
 	}

@@ -108,9 +108,10 @@ func listBackupCandidates(roster *cluster.Roster, ownerID cluster.NodeID) (candi
 	candidates.expired = selectServers(cluster.AllRegions, fallbackCount, func(member cluster.Member) bool {
 		return !member.Live && isAllowed(member)
 	})
-	candidates.hasLiveOtherDomain = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions), func(member cluster.Member) bool {
-		return isLive(member) && member.GetFailureDomain() != owner.GetFailureDomain()
-	})
+	candidates.hasLiveOtherDomain = slices.ContainsFunc(roster.ListMembers(cluster.RoleServer, cluster.AllRegions),
+		func(member cluster.Member) bool {
+			return isLive(member) && member.GetFailureDomain() != owner.GetFailureDomain()
+		})
 	return candidates
 }
 

@@ -65,7 +65,8 @@ func getLastUploadID(saved metadata.Section) uploadID {
 	return uploadID{saved.Index, max(saved.PartCount-1, 0)}
 }
 
-// getNextUploadID returns the upload in the broadcast and rendition of request whose predecessor is the newest saved one, or the first of a broadcast.
+// getNextUploadID returns the upload in the broadcast and rendition of request whose predecessor is the newest saved one, or the first
+// of a broadcast.
 func (s *stream) getNextUploadID(request *Request) uploadID {
 	switch {
 	case s.tail.BroadcastID != request.BroadcastID:
@@ -173,7 +174,8 @@ func (q *requestQueue) findNextPart(section metadata.Section) *queuedRequest {
 		return nil
 	}
 	next := q.queued[index]
-	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) || cmp.Or(q.checkSegmentLimits(section.Info, &next.Request), q.checkRates(&next.Request)) != nil {
+	if !q.hasCurrentKey(next) || q.raisesBitrate(&next.Request) ||
+		cmp.Or(q.checkSegmentLimits(section.Info, &next.Request), q.checkRates(&next.Request)) != nil {
 		return nil
 	}
 	return next

@@ -91,7 +91,8 @@ func (co *coordinator) warmConnection(to cluster.NodeID) {
 
 func (co *coordinator) handlePrepared(from cluster.NodeID, prepared *logpb.Prepared) {
 	s := co.stream
-	if r := s.recoverer.recovery; r != nil && r.tailReports[from] == nil && !r.unreadableTails[from] && (from == s.record.Owner.ID || from == s.record.Backup.ID) {
+	if r := s.recoverer.recovery; r != nil && r.tailReports[from] == nil && !r.unreadableTails[from] &&
+		(from == s.record.Owner.ID || from == s.record.Backup.ID) {
 		r.unresponsiveSince = s.node.now // Its tail report will follow.
 	}
 	if co.transition == nil {
@@ -107,7 +108,9 @@ func (co *coordinator) handlePrepared(from cluster.NodeID, prepared *logpb.Prepa
 	if tail != (entryKey{}) || prepared.StateId != c.stateID {
 		c.storedTail = tail
 	}
-	c.holder.BootID, c.stateID, c.preparedAt = cluster.BootID(prepared.BootId), prepared.StateId, s.node.now
+	c.holder.BootID = cluster.BootID(prepared.BootId)
+	c.stateID = prepared.StateId
+	c.preparedAt = s.node.now
 	c.preparedNanos = prepared.SentNanos
 }
 
@@ -130,7 +133,9 @@ func (co *coordinator) announceEpoch(record metadata.StreamRecord, attempt *swap
 		}
 	}
 	for _, c := range attempt.prepared {
-		sendActivate(c.holder.ID, &logpb.Activate{StateId: c.stateID, PreparedNanos: c.preparedNanos, Revision: record.Revision, RecordJson: encoded})
+		sendActivate(c.holder.ID, &logpb.Activate{
+			StateId: c.stateID, PreparedNanos: c.preparedNanos, Revision: record.Revision, RecordJson: encoded,
+		})
 	}
 	if !attempt.previous.Retired {
 		sendActivate(attempt.previous.Owner.ID, &logpb.Activate{Revision: record.Revision})

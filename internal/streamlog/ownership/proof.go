@@ -47,7 +47,8 @@ func (d *failureDetector) publishRenditionProof(renditionIndex int, validAt time
 	location := s.getLocation()
 	proof := segment.Proof{
 		RenditionRef: tail.RenditionRef,
-		NewestNumber: newestNumber, Ended: !location.Live, IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
+		NewestNumber: newestNumber, Ended: !location.Live,
+		IsFinal: !location.Live && s.tail.Number <= s.record.Playlist.FinalNumber, ValidAt: validAt,
 	}
 	if s.hasOpenSegment() && (s.tail.Multiplex == nil || s.tail.Multiplex.HasOpenSegment(renditionIndex)) {
 		proof.OpenNumber, proof.OpenPartCount = tail.Number, tail.PartCount
@@ -56,7 +57,8 @@ func (d *failureDetector) publishRenditionProof(renditionIndex int, validAt time
 }
 
 // findNewestWholeNumber returns the number of the newest closed segment in the rendition with renditionIndex of a log that ends with tail.
-// If a forced failover precedes an open tail, that segment may be in the range of the forced failover, and so be newer than the tail's PreviousNumber.
+// If a forced failover precedes an open tail, that segment may be in the range of the forced failover, and so be newer than the tail's
+// PreviousNumber.
 // The record does not tell which renditions have closed the last numbers of such a range.
 func findNewestWholeNumber(record metadata.StreamRecord, tail metadata.EntryHeader, renditionIndex int) (number uint64, isKnown bool) {
 	number = tail.GetRenditionTail(renditionIndex).GetWholeNumber()

@@ -58,7 +58,8 @@ func (n *Node) LookUpTarget(now time.Time, name string, target Target) *logpb.Re
 	case stored != nil:
 		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
-	case isAbsent(s.record, target) || s.isAbandoned(target) || s.isAfterLastPart(target, entries.getNewest()) || (s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
+	case isAbsent(s.record, target) || s.isAbandoned(target) || s.isAfterLastPart(target, entries.getNewest()) ||
+		(s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
 		response.Status = logpb.ReadStatus_READ_STATUS_EXPIRED
 	case s.isAboveTail(target) && s.isOpen() && s.detector.isTrusted():
 		response.Status = logpb.ReadStatus_READ_STATUS_ABOVE_TAIL

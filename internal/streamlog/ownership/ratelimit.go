@@ -44,7 +44,8 @@ func (q *requestQueue) checkRates(request *Request) *api.Problem {
 	if excess := charged.streamArrivalAt.Sub(now) - maxBurst - request.Duration; excess > 0 {
 		return newProblem(excess, "the broadcasts of stream %q together exceed the bitrate limit of %d bit/s", s.name, s.node.maxBitrateBps)
 	}
-	if excess := q.startArrivalAt.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 && request.BroadcastID != s.record.BroadcastID {
+	if excess := q.startArrivalAt.Sub(now.Add((maxStartBurst - 1) * startInterval)); excess > 0 &&
+		request.BroadcastID != s.record.BroadcastID {
 		return newProblem(excess, "stream %q may start %d broadcasts at once, and then one every %v", s.name, maxStartBurst, startInterval)
 	}
 	return nil
@@ -68,6 +69,7 @@ func (q *requestQueue) chargeUpload(request *Request) rateLimit {
 	}
 	bitrateBps := q.getBitrate(request)
 	limit.arrivalAt = timing.GetLater(limit.arrivalAt, limit.encodedAt).Add(getCost(bitrateBps))
-	limit.streamArrivalAt = timing.GetLater(limit.streamArrivalAt, now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
+	limit.streamArrivalAt = timing.GetLater(limit.streamArrivalAt,
+		now.Add(-maxUploadDelay)).Add(getCost(max(bitrateBps, s.node.maxBitrateBps)))
 	return limit
 }

@@ -70,7 +70,9 @@ func (ra *recordAccess) advanceRead() {
 		ra.scheduleRead(TickInterval)
 	}
 	if ra.readNeeded && !ra.reading && !now.Before(ra.retryAt) {
-		ra.readNeeded, ra.reading, ra.readStartedAt = false, true, now
+		ra.readNeeded = false
+		ra.reading = true
+		ra.readStartedAt = now
 		s.node.effects.ReadRecord(s.name)
 	}
 }
@@ -91,7 +93,8 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 func (ra *recordAccess) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {
 	s := ra.stream
 	ra.swap = &swapAttempt{startedAt: s.node.now, reason: reason, previous: s.record, prepared: prepared}
-	if record.FailoverReason = ""; reason.IsFailure() {
+	record.FailoverReason = ""
+	if reason.IsFailure() {
 		record.FailoverReason = string(reason)
 	}
 	s.node.effects.SwapRecord(record)

@@ -27,7 +27,9 @@ type recoverer struct {
 }
 
 func (rc *recoverer) enterEpoch(previous metadata.StreamRecord) {
-	rc.recovery, rc.resolution, rc.nextTailQueryAt = nil, nil, time.Time{}
+	rc.recovery = nil
+	rc.resolution = nil
+	rc.nextTailQueryAt = time.Time{}
 	rc.dateUnresolvedRanges()
 	if rc.stream.role == roleNone && previous.Revision != 0 {
 		rc.nextInspectAt = rc.stream.node.now.Add(recordRecheckDelay)
@@ -99,7 +101,10 @@ func (rc *recoverer) advanceRecovery() {
 		return
 	}
 	if rc.recovery == nil {
-		rc.recovery = &recovery{tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool), forcedFailoverVotes: make(map[metadata.Holder]int64), unresponsiveSince: now}
+		rc.recovery = &recovery{
+			tailReports: make(map[cluster.NodeID]*tailReport), unreadableTails: make(map[cluster.NodeID]bool),
+			forcedFailoverVotes: make(map[metadata.Holder]int64), unresponsiveSince: now,
+		}
 	}
 	rc.requestForcedFailoverVotes()
 	if now.Before(rc.recovery.nextAskAt) {
@@ -124,7 +129,9 @@ func (rc *recoverer) advanceRecovery() {
 
 func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailReport, body []byte) {
 	s := rc.stream
-	report := &tailReport{hasEntries: answer.HasEntries && !answer.MayLackTail, mayBeTorn: answer.HasEntries && answer.MayLackTail, stateID: answer.StateId}
+	report := &tailReport{
+		hasEntries: answer.HasEntries && !answer.MayLackTail, mayBeTorn: answer.HasEntries && answer.MayLackTail, stateID: answer.StateId,
+	}
 	if answer.IdleNanos > 0 {
 		if s.node.startedAt.Add(time.Duration(answer.QuerySentNanos)).Before(s.node.pauseEndedAt) {
 			return // The idle time may be as old as the pause. The next query gets a current one.
@@ -143,7 +150,8 @@ func (rc *recoverer) handleTailReport(from cluster.NodeID, answer *logpb.TailRep
 				return
 			}
 			// The sender, or the server that named the entry in its query, may be unable to read it.
-			if report.newest = rc.recovery.findLongestTail(); report.newest == nil || report.newest.GetPosition() < report.storedKey.position {
+			report.newest = rc.recovery.findLongestTail()
+			if report.newest == nil || report.newest.GetPosition() < report.storedKey.position {
 				rc.recovery.unreadableTails[from] = true
 				return
 			}
@@ -206,13 +214,16 @@ func (rc *recoverer) collectStopEvidence() StopEvidence {
 // the unresponsive holders of the stream name. Otherwise it returns nil.
 func (n *Node) ExplainBlockedRecovery(name string) *api.Problem {
 	s := n.streamsByName[name]
-	if s == nil || s.recoverer.recovery == nil || n.now.Sub(s.recoverer.recovery.unresponsiveSince) < forcedFailoverDelay || s.recoverer.hasRunningHolder() {
+	if s == nil || s.recoverer.recovery == nil || n.now.Sub(s.recoverer.recovery.unresponsiveSince) < forcedFailoverDelay ||
+		s.recoverer.hasRunningHolder() {
 		return nil
 	}
 	evidence := s.recoverer.collectStopEvidence()
 	if s.recoverer.mayHoldersBeDuplicates() && !s.recoverer.haveVotersExcludedPair() {
-		return newUnavailable("the holders of stream %q have restarted on a new machine boot or data-dir, and too few of its voters %v exclude that their predecessors still run; "+
-			"start those voters, or run `bitlark remove` for each that has stopped permanently", name, listHolderIDs(s.record.Voters))
+		return newUnavailable(
+			"the holders of stream %q have restarted on a new machine boot or data-dir, "+
+				"and too few of its voters %v exclude that their predecessors still run; "+
+				"start those voters, or run `bitlark remove` for each that has stopped permanently", name, listHolderIDs(s.record.Voters))
 	}
 	if evidence.ProvesStop(s.record) {
 		return nil

@@ -42,7 +42,8 @@ type repair struct {
 	retries []fetch
 	// isStalled is true from the failure of one segment at all sources until a source shows that it has another.
 	isStalled bool
-	// sourceIndex selects the partner or a former holder. It advances when the source fails. Without a deadline, it follows the source that delivers.
+	// sourceIndex selects the partner or a former holder. It advances when the source fails.
+	// Without a deadline, it follows the source that delivers.
 	sourceIndex  int
 	failureCount int // Consecutive failures.
 	startedAt    time.Time
@@ -119,7 +120,9 @@ func (r *repair) advanceRepair() {
 		r.failFetch(0)
 	}
 	if s.role == roleNone {
-		r.queue, r.retries, r.loss = nil, nil, copyLoss{}
+		r.queue = nil
+		r.retries = nil
+		r.loss = copyLoss{}
 		return
 	}
 	r.trackPartner()
@@ -144,7 +147,8 @@ func (r *repair) advanceRepair() {
 		fetchLimit = 1
 	}
 	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
-	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit && (n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) &&
+	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit &&
+		(n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) &&
 		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
 		next := r.takeNextFetch()
 		key := next.key
@@ -174,10 +178,12 @@ func (r *repair) countNeededFetches() int {
 		return 1
 	}
 	queueShare := min(maxFetchQueueBytes/float64(source.repairRates.getSharedBytes()+1), 1)
-	queueTime := min(source.repairRates.fetchLatency-source.baseRoundTrip, maxFetchQueueTime, time.Duration(queueShare*float64(windowCopyTime)))
+	queueTime := min(source.repairRates.fetchLatency-source.baseRoundTrip, maxFetchQueueTime,
+		time.Duration(queueShare*float64(windowCopyTime)))
 	latency := source.baseRoundTrip + max(queueTime, 0)
 	missingCount := float64(r.countFetchable())
-	missingBytes := max(source.repairRates.missingBytes, missingCount*r.stream.window.estimateEntrySize(), 1) // The sums omit s until the next tick.
+	// The sums omit s until the next tick.
+	missingBytes := max(source.repairRates.missingBytes, missingCount*r.stream.window.estimateEntrySize(), 1)
 	missingShare := missingBytes / max(source.repairRates.windowBytes, missingBytes)
 	return 1 + int(missingCount/missingShare*latency.Seconds()/windowCopyTime.Seconds())
 }
@@ -236,7 +242,9 @@ func (r *repair) prioritizeRepair(request *Request) {
 	if above == nil {
 		return
 	}
-	between := slices.DeleteFunc(r.listMissing(), func(key entryKey) bool { return key.position < belowPosition || key.position > above.GetPosition() })
+	between := slices.DeleteFunc(r.listMissing(), func(key entryKey) bool {
+		return key.position < belowPosition || key.position > above.GetPosition()
+	})
 	if count := min(above.Index-request.Index, uint64(len(between))); count > 0 {
 		key := between[len(between)-int(count)]
 		if index := slices.Index(r.queue, key); index > 0 {
@@ -283,14 +291,16 @@ func (r *repair) failFetch(index int) {
 	s := r.stream
 	finished := r.removeFetch(index)
 	finished.sourceIndex++
-	if finished.failedCount++; finished.failedCount <= len(s.record.FormerHolders) {
+	finished.failedCount++
+	if finished.failedCount <= len(s.record.FormerHolders) {
 		r.retries = append(r.retries, finished)
 	} else {
 		r.queue, r.isStalled = append(r.queue, finished.key), true
 	}
 	if finished.source == r.getRepairSource(r.sourceIndex) {
 		r.sourceIndex++
-		if r.failureCount++; r.failureCount > len(s.record.FormerHolders) {
+		r.failureCount++
+		if r.failureCount > len(s.record.FormerHolders) {
 			r.failureCount, r.pausedUntil = 0, s.node.now.Add(repairRetryDelay)
 		}
 	}
@@ -350,7 +360,8 @@ func (r *repair) handleFetched(from cluster.NodeID, answer *logpb.Fetched, body 
 	case answer.Segment != nil && r.isMissing(key): // A late answer counts too.
 		if index >= 0 {
 			finished := r.removeFetch(index)
-			if fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos)); !r.loss.hasDeadline() {
+			fetched.savedAt = finished.startedAt.Add(-time.Duration(answer.AgeNanos))
+			if !r.loss.hasDeadline() {
 				r.sourceIndex = finished.sourceIndex
 			}
 			s.node.openPeer(from).repairRates.fetchLatency = now.Sub(finished.startedAt)

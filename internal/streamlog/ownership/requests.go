@@ -113,7 +113,8 @@ func (q *requestQueue) advanceRequests() {
 	}
 	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
 		s.appender.closeShort()
-	} else if s.appender.canStartEntry() && s.hasOverdueRendition() && q.findFirstReady() < 0 { // Otherwise the next upload's entry has the gap.
+	} else if s.appender.canStartEntry() && s.hasOverdueRendition() && q.findFirstReady() < 0 {
+		// Otherwise the next upload's entry has the gap.
 		q.startMultiplexedEntry(nil, false)
 	}
 }
@@ -155,7 +156,8 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 	if outcome := q.matchRetry(request); outcome != nil {
 		return outcome
 	}
-	if s.appender.pending != nil || s.sealReason != reasonNone || s.recoverer.resolveByUpload(&request.Request) || q.awaitBitrateChange(&request.Request) {
+	if s.appender.pending != nil || s.sealReason != reasonNone || s.recoverer.resolveByUpload(&request.Request) ||
+		q.awaitBitrateChange(&request.Request) {
 		return nil
 	}
 	if problem := q.checkUpload(&request.Request); problem != nil {
@@ -177,7 +179,8 @@ func (q *requestQueue) processRequest(request *queuedRequest) *Outcome {
 }
 
 func (q *requestQueue) hasCurrentKey(request *queuedRequest) bool {
-	return request.assigned != entryKey{} || request.IsKeyCurrent == nil || request.IsKeyCurrent(cmp.Or(q.stream.roleRevision, q.stream.record.Revision))
+	return request.assigned != entryKey{} || request.IsKeyCurrent == nil ||
+		request.IsKeyCurrent(cmp.Or(q.stream.roleRevision, q.stream.record.Revision))
 }
 
 // startSave starts the next entry for request, which checkUpload accepts.

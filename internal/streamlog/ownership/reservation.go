@@ -21,7 +21,8 @@ const (
 // canUpdateBroadcast reports whether this server has saved a segment in its epoch, and may swap the record within that epoch.
 func (a *appender) canUpdateBroadcast() bool {
 	s := a.stream
-	return s.role == roleOwner && s.isOpen() && s.record.Live && s.tail.Epoch == s.record.Epoch && s.coordinator.transition == nil && s.access.canSwap()
+	return s.role == roleOwner && s.isOpen() && s.record.Live && s.tail.Epoch == s.record.Epoch &&
+		s.coordinator.transition == nil && s.access.canSwap()
 }
 
 // extendReservedLimit reserves positions long before the owner needs them.
@@ -31,7 +32,8 @@ func (a *appender) extendReservedLimit() {
 		return
 	}
 	limit, tail, renditionCount := uint64(maxReservedCount), s.tail.GetRenditionTail(0), max(s.tail.Renditions.GetCount(), 1)
-	if (tail.PartCount > 0 || renditionCount > 1) && tail.Open == nil && s.node.now.Sub(a.enteredAt) >= partReservationDelay { // One short part is no measure.
+	if (tail.PartCount > 0 || renditionCount > 1) && tail.Open == nil && s.node.now.Sub(a.enteredAt) >= partReservationDelay {
+		// One short part is no measure.
 		limit = maxPartReservedCount
 	}
 	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)

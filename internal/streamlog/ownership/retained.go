@@ -19,13 +19,14 @@ func (n *Node) ListUnrecorded(isRemoved func(stream string, position uint64) boo
 	for key, retained := range n.retainedEntries {
 		s := n.streamsByName[key.stream]
 		// One server must have all entries of a segment, so the last one decides for the others too.
-		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) && !slices.ContainsFunc(retained.ListSections(), func(section metadata.Section) bool {
-			last := n.retainedSegments[streamNumber{key.stream, section.Number}]
-			if retained.Multiplex != nil {
-				last = n.listRetainedEntries(key.stream, section.Number, section.GetRenditionName()).getNewest()
-			}
-			return last == nil || last.Open != nil || !s.repair.isRepairSource(last.getKey())
-		})
+		isRecorded := s != nil && s.repair.isRepairSource(retained.getKey()) &&
+			!slices.ContainsFunc(retained.ListSections(), func(section metadata.Section) bool {
+				last := n.retainedSegments[streamNumber{key.stream, section.Number}]
+				if retained.Multiplex != nil {
+					last = n.listRetainedEntries(key.stream, section.Number, section.GetRenditionName()).getNewest()
+				}
+				return last == nil || last.Open != nil || !s.repair.isRepairSource(last.getKey())
+			})
 		if !isRecorded && retained.readFailure != readFailureDamage && !isRemoved(key.stream, key.position) {
 			unrecorded[key.stream] = append(unrecorded[key.stream], retained.EntryHeader)
 		}

@@ -31,12 +31,14 @@ func (q *requestQueue) matchRetry(request *queuedRequest) *Outcome {
 	isAssigned := request.assigned == entryKey{saved.Epoch, saved.GetPosition()}
 	if !isAssigned { // This may be the first acknowledgement that reaches the broadcaster.
 		s.window.retainSegment(saved.GetPosition())
-		if stored := s.window.byPosition[saved.GetPosition()]; stored == nil || s.node.now.Sub(stored.savedAt) > Retention-segment.WindowDuration {
+		if stored := s.window.byPosition[saved.GetPosition()]; stored == nil ||
+			s.node.now.Sub(stored.savedAt) > Retention-segment.WindowDuration {
 			request.retainedAt = cmp.Or(request.retainedAt, s.node.now)
 		}
 	}
 	outcome := &Outcome{Number: saved.Number, Created: isAssigned || request.isOriginOfSection(saved)}
-	if whole := s.appender.published[saved.RenditionIndex].newestWhole; outcome.Created && (request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
+	if whole := s.appender.published[saved.RenditionIndex].newestWhole; outcome.Created &&
+		(request.Part == nil || request.Part.IsLast) && whole != nil && whole.Number == saved.Number {
 		outcome.Whole = whole
 	}
 	return outcome
@@ -53,7 +55,8 @@ func (q *requestQueue) findUpload(request *Request) (saved metadata.Section, dig
 	var entries segmentEntries
 	if request.Rendition == "" {
 		entries = w.listEntries(w.byUpload[key])
-	} else if number := w.sections.numbers[key]; number >= w.findFirstNumber(w.expiredThrough) { // A section may outlast the start of its number.
+	} else if number := w.sections.numbers[key]; number >= w.findFirstNumber(w.expiredThrough) {
+		// A section may outlast the start of its number.
 		entries = w.sections.listSections(number, request.Rendition)
 	}
 	for _, e := range entries {

@@ -72,7 +72,8 @@ func (q *requestQueue) checkRun(request *Request) *api.Problem {
 		return api.NewSecondVariantProblem(run.Name)
 	case isSameRun && !request.endsBroadcast() && request.Index < nextIndex && !q.mayBeMissing(request) && !q.addsRendition(request):
 		return api.NewLateFileProblem(run.Name, request.Index, nextIndex)
-	case run.AwaitsPredecessor && !q.addsRendition(request) && (!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.endsBroadcast() && request.Index == nextIndex)):
+	case run.AwaitsPredecessor && !q.addsRendition(request) &&
+		(!isSameRun || request.Index-request.UnusedIndexCount > nextIndex || (request.endsBroadcast() && request.Index == nextIndex)):
 		return api.NewEarlyFileProblem(run.Name)
 	}
 	return nil

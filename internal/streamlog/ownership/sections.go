@@ -39,7 +39,8 @@ func (x *sectionIndex) removeEntry(removed *entry) {
 		return
 	}
 	for _, section := range removed.ListSections() {
-		if x.entries[section.Number] = slices.DeleteFunc(x.entries[section.Number], func(e *entry) bool { return e == removed }); len(x.entries[section.Number]) == 0 {
+		x.entries[section.Number] = slices.DeleteFunc(x.entries[section.Number], func(e *entry) bool { return e == removed })
+		if len(x.entries[section.Number]) == 0 {
 			delete(x.entries, section.Number)
 			if key := (uploadKey{section.BroadcastID, section.Index}); x.numbers[key] == section.Number {
 				delete(x.numbers, key)

@@ -28,7 +28,8 @@ func (e StopEvidence) ProvesStop(record metadata.StreamRecord) bool {
 }
 
 func (e StopEvidence) hasQuorum(record metadata.StreamRecord) bool {
-	return e.countVotes(record, record.Voters) >= record.ForcedFailoverQuorum && e.countVotes(record, record.PreviousVoters) >= record.PreviousForcedFailoverQuorum
+	return e.countVotes(record, record.Voters) >= record.ForcedFailoverQuorum &&
+		e.countVotes(record, record.PreviousVoters) >= record.PreviousForcedFailoverQuorum
 }
 
 // listUnknownHolders returns the holders of record that have neither restarted nor been removed.

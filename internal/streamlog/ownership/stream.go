@@ -78,9 +78,13 @@ type epochState struct {
 
 func newStream(node *Node, name string) *stream {
 	s := &stream{node: node, name: name, stateID: node.random.Uint64() | 1, keepUntil: node.now.Add(idleStateLifetime)}
-	s.access, s.requests, s.activity = recordAccess{stream: s}, requestQueue{stream: s}, broadcastActivity{stream: s}
+	s.access = recordAccess{stream: s}
+	s.requests = requestQueue{stream: s}
+	s.activity = broadcastActivity{stream: s}
 	s.appender, s.detector, s.window, s.repair = appender{stream: s}, failureDetector{stream: s}, newWindow(s), repair{stream: s}
-	s.coordinator, s.participant, s.recoverer = coordinator{stream: s}, participant{stream: s}, recoverer{stream: s}
+	s.coordinator = coordinator{stream: s}
+	s.participant = participant{stream: s}
+	s.recoverer = recoverer{stream: s}
 	s.interimSource, s.interimCopy = interimSource{stream: s}, interimCopy{stream: s}
 	return s
 }
@@ -127,7 +131,8 @@ func (s *stream) getPhase() phase {
 // isIdle reports whether the state may be discarded.
 func (s *stream) isIdle() bool {
 	return s.role == roleNone && s.node.now.After(s.keepUntil) && len(s.window.entries) == 0 &&
-		len(s.requests.queued)+len(s.requests.deferred) == 0 && s.coordinator.transition == nil && s.recoverer.recovery == nil && s.appender.commitMarkerWriteCount == 0 &&
+		len(s.requests.queued)+len(s.requests.deferred) == 0 && s.coordinator.transition == nil &&
+		s.recoverer.recovery == nil && s.appender.commitMarkerWriteCount == 0 &&
 		!s.access.reading && s.access.swap == nil && len(s.repair.fetches) == 0
 }
 

@@ -16,7 +16,9 @@ func BuildTakedownRecord(record metadata.StreamRecord) metadata.StreamRecord {
 		Stream: record.Stream, Retired: true, Epoch: record.Epoch + 1, EndedBroadcasts: record.EndedBroadcasts,
 		ReservedLimit: lastNumber, ExpiredThrough: lastNumber, FirstNumber: lastNumber + 1,
 		TakedownEpoch: record.Epoch + 1, TakenDownThrough: lastNumber,
-		Playlist: metadata.PlaylistState{SequenceOffset: record.Playlist.SequenceOffset, ReservedSequenceLimit: record.Playlist.ReservedSequenceLimit},
+		Playlist: metadata.PlaylistState{
+			SequenceOffset: record.Playlist.SequenceOffset, ReservedSequenceLimit: record.Playlist.ReservedSequenceLimit,
+		},
 	}
 }
 

@@ -85,7 +85,8 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 	}
 	state.MaxDuration = max(state.MaxDuration, segment.RoundDuration(duration))
 	state.SequenceOffset = max(state.SequenceOffset, tail.SequenceOffset)
-	if sequence := max(state.ReservedSequenceLimit, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-state.SequenceOffset > sequence {
+	if sequence := max(state.ReservedSequenceLimit, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-
+		state.SequenceOffset > sequence {
 		// Positions that have run ahead of the numbers cause such a jump too, but a rolled-back disk may then hide segments.
 		if isAtMinNumber := next.FirstNumber > co.stream.record.ReservedLimit+1; isAtMinNumber && tail.Number != 0 && isTailKnown {
 			sequence = tail.GetMediaSequence() + 1

@@ -114,7 +114,8 @@ func (rc *recoverer) handleFormerHolderReport(from cluster.NodeID, epoch uint64,
 }
 
 func isSameUpload(header metadata.EntryHeader, request *Request) bool {
-	return request.Part == nil && request.Rendition == "" && header.BroadcastID == request.BroadcastID && header.Index == request.Index && header.Digest == request.Digest
+	return request.Part == nil && request.Rendition == "" && header.BroadcastID == request.BroadcastID &&
+		header.Index == request.Index && header.Digest == request.Digest
 }
 
 // resolveByUpload reports whether request is the upload to which the epoch of an unresolved range
@@ -144,7 +145,9 @@ func (r *resolution) applyTo(record *metadata.StreamRecord) {
 			if r.tail != nil {
 				ranges, current = append(ranges, current.EndAt(r.tail.EntryHeader)), current.StartAfter(r.tail.EntryHeader)
 			}
-			current.UnreportedHolders = slices.DeleteFunc(slices.Clone(current.UnreportedHolders), func(formerHolder metadata.Holder) bool { return formerHolder.ID == r.formerHolder })
+			current.UnreportedHolders = slices.DeleteFunc(slices.Clone(current.UnreportedHolders), func(formerHolder metadata.Holder) bool {
+				return formerHolder.ID == r.formerHolder
+			})
 			if len(current.UnreportedHolders) == 0 {
 				continue
 			}

@@ -112,7 +112,8 @@ func (q *requestQueue) describeEnd(broadcastID string) *api.Problem {
 	if broadcastID == s.record.BroadcastID || isLastBroadcast(s.record, broadcastID) {
 		return newEndedProblem(broadcastID)
 	}
-	return api.NewProblem(http.StatusConflict, api.ProblemBroadcastReplaced, "another broadcast of stream %q has replaced broadcast %q", s.name, broadcastID)
+	return api.NewProblem(http.StatusConflict, api.ProblemBroadcastReplaced,
+		"another broadcast of stream %q has replaced broadcast %q", s.name, broadcastID)
 }
 
 func newEndedProblem(broadcastID string) *api.Problem {

@@ -111,7 +111,8 @@ func rankVoterCandidates(roster *cluster.Roster, owner, backup cluster.Member) (
 		}
 	}
 	for groups := slices.Concat(outside, inside); len(groups) > 0; groups = groups[1:] {
-		if ranking = append(ranking, groups[0][0]); len(groups[0]) > 1 {
+		ranking = append(ranking, groups[0][0])
+		if len(groups[0]) > 1 {
 			groups = append(groups, groups[0][1:])
 		}
 	}

@@ -88,7 +88,8 @@ func (d *failureDetector) handlePairVote(voter metadata.Holder, vote *logpb.Pair
 func (rc *recoverer) requestForcedFailoverVotes() {
 	s := rc.stream
 	r, now := rc.recovery, s.node.now
-	if now.Before(r.nextVoteRequestAt) || now.Sub(r.unresponsiveSince) < forcedFailoverDelay-tailQueryInterval || !rc.needsForcedFailoverVotes() || rc.hasRunningHolder() {
+	if now.Before(r.nextVoteRequestAt) || now.Sub(r.unresponsiveSince) < forcedFailoverDelay-tailQueryInterval ||
+		!rc.needsForcedFailoverVotes() || rc.hasRunningHolder() {
 		return
 	}
 	r.nextVoteRequestAt = now.Add(pingInterval)

@@ -127,7 +127,8 @@ func (w *window) enterEpoch(previous metadata.StreamRecord) {
 	w.expireThrough(record.ExpiredThrough)
 	for _, e := range w.entries {
 		wasSaved := e.saved
-		if w.reconcileEntry(e); !wasSaved && s.role != roleNone && w.byPosition[e.GetPosition()] == e {
+		w.reconcileEntry(e)
+		if !wasSaved && s.role != roleNone && w.byPosition[e.GetPosition()] == e {
 			s.appender.storeCommitMarker(e) // The swap has saved it, and the metadata store may lose the record.
 		}
 	}
