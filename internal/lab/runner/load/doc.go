@@ -21,7 +21,8 @@
 // With TLS, every connection makes a full TLS 1.3 handshake (X25519MLKEM768, a P-256 certificate without a chain), and
 // clients have an initial window of 10 packets. The initial viewers join at 400 a second, or within 40 s. They always
 // start at directory nodes, on shared connections, because at servers their ramp would be a raid on every stream. A
-// worker takes 160 KiB for each viewer, and touches all of that memory at its start.
+// worker takes 160 KiB for each viewer, and touches all of that memory at its start. Workers that run only raids or
+// only the background's arrivals take twice as much, so that a garbage collection rarely delays a measured join.
 //
 // # Schedule
 //

@@ -15,21 +15,31 @@ const (
 	// Each probe that is later than maxProbeLag adds a processor, until none has been for processorHoldTime.
 	maxProbeLag       = 10 * time.Millisecond
 	processorHoldTime = time.Second
+	// joinMemoryFactor multiplies the memory of a worker whose joins are measured. With clientMemoryBytes alone, a raid's
+	// handshakes cause a garbage collection in its last second. See journal/background-joins.md.
+	joinMemoryFactor = 2
 )
 
 // tuneRuntime controls the memory and the processors of Go's runtime until the load ends.
 func (w *worker) tuneRuntime(ctx context.Context, clientCount int) {
 	ctx, cancel := context.WithDeadline(ctx, w.clock.ConvertToTime(w.plan.GetEndTime()))
 	defer cancel()
+	if w.isJoinWorker() {
+		clientCount *= joinMemoryFactor
+	}
 	reserveMemory(clientCount)
+	if w.plan.IsArrivalWorker(w.config.Index) {
+		emptyHeap() // It removes the random fill.
+	}
 	w.clients.Go(func() { w.probeLag(ctx) })
-	if w.isRaidWorker() {
+	if w.plan.IsRaidWorker(w.config.Index) {
 		w.clients.Go(func() { w.emptyHeapBeforeRaids(ctx) })
 	}
 	raiseMemoryLimit(ctx)
 }
 
-func (w *worker) isRaidWorker() bool { return w.config.Index >= w.plan.BackgroundWorkers.Count }
+// isJoinWorker reports whether this is a raid worker or an arrival worker.
+func (w *worker) isJoinWorker() bool { return w.config.Index >= w.plan.BackgroundWorkers.Count }
 
 // emptyHeapBeforeRaids lets the viewers of each raid join without a garbage collection of their worker.
 func (w *worker) emptyHeapBeforeRaids(ctx context.Context) {
@@ -56,7 +66,7 @@ func (w *worker) probeLag(ctx context.Context) {
 	for at := laggedAt; at < w.scenario.Duration && w.clock.SleepUntil(ctx, at); at += lagProbeInterval {
 		w.meter.recordLag(at)
 		switch now := w.clock.GetElapsed(); {
-		case w.hasRaidJoins(at) || w.hasResumes(at):
+		case w.plan.IsArrivalWorker(w.config.Index) || w.hasRaidJoins(at) || w.hasResumes(at):
 			processorCount = processorLimit
 		case now-at > maxProbeLag:
 			processorCount, laggedAt = processorCount+1, now
@@ -76,7 +86,7 @@ func (w *worker) probeLag(ctx context.Context) {
 // hasRaidJoins reports whether viewers of this worker may join a raid within processorHoldTime of at.
 func (w *worker) hasRaidJoins(at time.Duration) bool {
 	return slices.ContainsFunc(w.scenario.Events, func(event workload.Event) bool {
-		return event.Type == workload.EventRaid && (w.isRaidWorker() || event.FromStream != workload.None) &&
+		return event.Type == workload.EventRaid && (w.isJoinWorker() || event.FromStream != workload.None) &&
 			at >= event.At-processorHoldTime && at <= event.At+event.Over+processorHoldTime
 	})
 }

@@ -128,6 +128,9 @@ func (w *worker) runClients(ctx context.Context) {
 		viewerCounts[viewer.Origin]++
 	}
 	clientCount := viewerCounts[workload.OriginInitial] + viewerCounts[workload.OriginRaid]
+	if w.plan.IsArrivalWorker(w.config.Index) {
+		clientCount = len(viewers)
+	}
 	if w.config.Profile != nil {
 		w.clients.Go(func() { w.config.Profile.RecordOrLog(ctx, w.logger) })
 	}
@@ -151,7 +154,7 @@ func (w *worker) runClients(ctx context.Context) {
 		if event.Notice > 0 && w.config.Index == 0 {
 			w.clients.Go(func() { w.announceRaid(ctx, event) })
 		}
-		if event.Type == workload.EventLookups && !w.isRaidWorker() {
+		if event.Type == workload.EventLookups && !w.isJoinWorker() {
 			w.clients.Go(func() { w.sendLookups(ctx, event) })
 		}
 	}
@@ -193,7 +196,7 @@ func (w *worker) newPooledTransport(region int) *http.Transport {
 func (w *worker) writeResult() error {
 	localStreams := make(map[string]bool)
 	for stream, shard := range w.shards {
-		isLocal := shard.Count == 1 && shard.GetHome() == w.config.Index && !w.scenario.Streams[stream].Selected
+		isLocal := shard.IsOnlyWorker(w.config.Index) && !w.scenario.Streams[stream].Selected
 		localStreams[w.scenario.Streams[stream].Name] = isLocal
 	}
 	var summary bytes.Buffer

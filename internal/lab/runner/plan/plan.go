@@ -65,6 +65,8 @@ type Plan struct {
 	// BackgroundWorkers run the lookups, and every stream except those that a raid goes to.
 	BackgroundWorkers WorkerPool
 	raidWorkers       WorkerPool
+	// arrivalWorkers, if there are any, run the viewers that join the other streams during the measured period.
+	arrivalWorkers WorkerPool
 }
 
 // New validates spec and derives its plan.

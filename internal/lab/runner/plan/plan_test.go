@@ -117,6 +117,31 @@ func TestEveryViewerHasOneWorkerAndSmallStreamsStayWithTheirBroadcaster(t *testi
 	}
 }
 
+func TestArrivalsOnOneHostRunInTheirOwnWorkers(t *testing.T) {
+	p := buildPlan(t, readSpec(t, "raid.yaml", 0.01, 1))
+	assignedCount, expectedCount := 0, 0
+	for worker := range p.GetWorkerCount() {
+		shards, viewers := p.AssignViewers(worker)
+		assignedCount += len(viewers)
+		for _, viewer := range viewers {
+			shard := shards[viewer.Stream]
+			isArrival := viewer.Origin == workload.OriginChurn && !p.IsRaidWorker(shard.GetHome())
+			if p.IsArrivalWorker(worker) != isArrival {
+				t.Fatalf("viewer %+v runs in worker %d, whose IsArrivalWorker is %t", viewer, worker, !isArrival)
+			}
+			if worker != shard.GetHome() && shard.IsOnlyWorker(shard.GetHome()) {
+				t.Fatalf("stream %d counts as local to worker %d, although worker %d has a viewer", viewer.Stream, shard.GetHome(), worker)
+			}
+		}
+	}
+	for range p.Scenario.GenerateViewers() {
+		expectedCount++
+	}
+	if assignedCount != expectedCount {
+		t.Fatalf("the workers have %d viewers, expected %d", assignedCount, expectedCount)
+	}
+}
+
 func TestRandomFaultsFollowTheSeedAndWipeOneDiskAtATime(t *testing.T) {
 	listEvents := func(seed uint64) []workload.Event {
 		spec := readSpec(t, "faults/random.yaml", 0.005, 1)

@@ -27,7 +27,15 @@ type WorkerPool struct {
 func (p *Plan) countWorkerHosts() int { return cmp.Or(p.LoadHostCount, p.countSharedHosts()) }
 
 // GetWorkerCount returns the number of workers on all hosts.
-func (p *Plan) GetWorkerCount() int { return p.BackgroundWorkers.Count + p.raidWorkers.Count }
+func (p *Plan) GetWorkerCount() int { return p.arrivalWorkers.First + p.arrivalWorkers.Count }
+
+// IsRaidWorker reports whether worker runs the streams that raids go to.
+func (p *Plan) IsRaidWorker(worker int) bool {
+	return worker >= p.raidWorkers.First && !p.IsArrivalWorker(worker)
+}
+
+// IsArrivalWorker reports whether worker runs only viewers whose background joins are measured.
+func (p *Plan) IsArrivalWorker(worker int) bool { return worker >= p.arrivalWorkers.First }
 
 // GetWorkerHost returns the index of the host that runs worker.
 func (p *Plan) GetWorkerHost(worker int) int { return worker % p.countWorkerHosts() }
@@ -44,7 +52,8 @@ func (p *Plan) ListWorkers(host int) []int {
 }
 
 // sizeWorkerPools gives the streams that raids go to workers of their own, so that the clients of
-// the background do not delay the joins of a raid.
+// the background do not delay the joins of a raid. On one host, the background's arrivals get their own too.
+// On several they do not, because the merged history would then contain nearly every stream.
 func (p *Plan) sizeWorkerPools() {
 	countWorkers := func(connectionCount int) int {
 		capacity := p.countWorkerHosts() * int(connectionsPerWorker/(1+(playerWeight-1)*p.Access.HLSShare))
@@ -58,14 +67,31 @@ func (p *Plan) sizeWorkerPools() {
 	}
 	p.BackgroundWorkers.Count = countWorkers(p.Scenario.Scaling.ViewerCount + connectionsPerStream*p.Scenario.Scaling.StreamCount)
 	p.raidWorkers = WorkerPool{First: p.BackgroundWorkers.Count, Count: countWorkers(raidConnectionCount)}
+	p.arrivalWorkers = WorkerPool{First: p.raidWorkers.First + p.raidWorkers.Count}
+	if len(p.Hosts) <= 1 {
+		arrivalCount := 0
+		for viewer := range p.Scenario.GenerateViewers() {
+			if viewer.Origin == workload.OriginChurn {
+				arrivalCount++
+			}
+		}
+		p.arrivalWorkers.Count = countWorkers(arrivalCount)
+	}
 }
 
 // Shards names the workers of one stream. A small stream has its broadcaster and all of its viewers
-// in one worker, which keeps the recorded history small.
+// in one worker, except for those of an arrival worker. That keeps the recorded history small.
 type Shards struct {
 	Count  int
 	pool   WorkerPool
 	offset int
+	// hasArrivalWorker is true if an arrival worker has a viewer of the stream.
+	hasArrivalWorker bool
+}
+
+// IsOnlyWorker reports whether worker runs the broadcaster and every viewer.
+func (s Shards) IsOnlyWorker(worker int) bool {
+	return s.Count == 1 && !s.hasArrivalWorker && s.GetHome() == worker
 }
 
 // GetHome returns the worker that runs the broadcaster and the first shard.
@@ -94,7 +120,12 @@ func (p *Plan) AssignViewers(worker int) ([]Shards, []workload.Viewer) {
 	}
 	var viewers []workload.Viewer
 	for viewer := range p.Scenario.GenerateViewers() {
-		if shards[viewer.Stream].getWorker(viewer.Index) == worker {
+		shard := &shards[viewer.Stream]
+		assigned := shard.getWorker(viewer.Index)
+		if viewer.Origin == workload.OriginChurn && p.arrivalWorkers.Count > 0 && !p.IsRaidWorker(assigned) {
+			assigned, shard.hasArrivalWorker = p.arrivalWorkers.First+viewer.Index%p.arrivalWorkers.Count, true
+		}
+		if assigned == worker {
 			viewers = append(viewers, viewer)
 		}
 	}
