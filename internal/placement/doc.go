@@ -45,8 +45,9 @@
 //   - The stream is surging: within 2 s it grew by 5 viewers plus SurgeViewersPerServer for each server, beyond its
 //     turnover. A local copy takes milliseconds, and a redirect 62 ms.
 //   - The viewer resumes, so it has no time for another connection.
-//   - The region has the stream, the viewer is no HLS player, and MoveCopyShare is not spent. The planner can move the
-//     viewer later.
+//   - The region has the stream, the viewer is no HLS player, and the server has move credits. The planner can move
+//     the viewer later. The credits pay for MoveCopyShare more replicas. While the region has a tenth of its capacity
+//     free, they also pay for all that keep it within SpareReplicasPerViewer.
 //   - The stream is not known to be live, or no directory node knows the server's region. No other viewer should wait
 //     for that answer.
 //
@@ -146,7 +147,7 @@
 //
 //   - ViewersPerReplica, ForecastHorizon, ShrinkDelay: 100, 2 s, 15 s.
 //   - RedirectsPerReplica, MaxSpeculativeReplicas: 10, 48.
-//   - SurgeViewersPerServer, MoveCopyShare: 0.2, 0.05.
+//   - SurgeViewersPerServer, MoveCopyShare, SpareReplicasPerViewer: 0.2, 0.05, 0.1.
 //   - SmallStreamReserve, StandbyFreeShare, StandbyCapacityShare: 0.015, 0.5, 0.2.
 //   - MaxFanOut, MaxDepth, RelayCostShare: 8, 4, 0.6.
 //   - HostingRule, Prefetch, SlotCredits, NearbyReplicaRoundTrip: surge, on, off, off. The type's comments describe

@@ -22,12 +22,13 @@ const (
 
 // fakeServer admits viewers and executes commands without delay.
 type fakeServer struct {
-	id            cluster.NodeID
-	slotCount     int // The slots that other streams leave to testStream.
-	silent, stale bool
-	refusedCount  uint64
-	replica       *ReplicaReport
-	heldUntil     time.Time
+	id               cluster.NodeID
+	slotCount        int // The slots that other streams leave to testStream.
+	otherViewerCount int // The viewers of other streams.
+	silent, stale    bool
+	refusedCount     uint64
+	replica          *ReplicaReport
+	heldUntil        time.Time
 }
 
 // fixture is the region "home" with three directory nodes, between the regions "near" and "far".
@@ -228,6 +229,7 @@ func (f *fixture) buildReport(server *fakeServer) *ServerReport {
 	report.Load.ViewerBps = int64(report.Load.ViewerCount) * testBitrateBps
 	report.Load.NewViewerFreeBps = int64(server.slotCount-report.Load.ViewerCount) * testBitrateBps
 	report.Load.DisplacedFreeBps = report.Load.NewViewerFreeBps + displacedSlotCount*testBitrateBps
+	report.Load.ViewerCount += server.otherViewerCount
 	return report
 }
 

@@ -149,6 +149,39 @@ func TestEntryServerWithoutMoveCreditsRedirects(t *testing.T) {
 	f.checkTarget(RouteRequest{EntryServer: entry.id, CanMove: true}, entry.id)
 }
 
+func TestRegionWithFewReplicasPerViewerServesJoinsAtTheirEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		spareReplicasPerViewer float64
+		slotCount              int
+		expectedServedCount    int
+	}{
+		"default":     {DefaultSettings().SpareReplicasPerViewer, 1500, 3},
+		"no spare":    {0, 1500, 1},
+		"nearly full": {DefaultSettings().SpareReplicasPerViewer, 1000, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := DefaultSettings()
+			settings.SpareReplicasPerViewer, settings.ViewersPerReplica = test.spareReplicasPerViewer, 1000
+			f := newFixture(t, 4, settings)
+			f.joinViewers(1, 1)
+			for _, server := range f.servers {
+				server.slotCount, server.otherViewerCount = test.slotCount-650, 650
+			}
+			f.advanceTime(time.Minute)
+			entry, servedCount := f.findServerWithoutReplica(), 0
+			for range 3 {
+				if f.lookUp(RouteRequest{EntryServer: entry.id, CanMove: true}).Target == entry.id {
+					servedCount++
+				}
+				f.advanceTime(holdDuration + time.Second) // A replica that nobody uses ends.
+			}
+			if servedCount != test.expectedServedCount {
+				t.Fatalf("the entry server served %d of 3 viewers, expected %d", servedCount, test.expectedServedCount)
+			}
+		})
+	}
+}
+
 func TestSurgeRefundsTheMoveCreditsOfItsFirstViewers(t *testing.T) {
 	f := newFixture(t, 20, DefaultSettings())
 	f.joinViewers(1, 1)

@@ -2,15 +2,29 @@ package placement
 
 // An entry server that will not host a stream can still spare a viewer the redirect before its first
 // segment: it serves the viewer from a replica that the planner drains later. Credits bound the copies
-// that this costs. journal/hosting-rule.md has the measurements.
+// that this costs. journal/hosting-rule.md and background-joins.md have the measurements.
 
 // moveCopyDuration is the time for which one credit pays for the copies of one replica.
 const moveCopyDuration = 2 * nominalSegmentDuration
 
+// minSpareFreeShare is the free share of a region's capacity below which Settings.SpareReplicasPerViewer does not apply,
+// because its copies would take the slots of viewers.
+const minSpareFreeShare = 0.1
+
+// computeMoveReplicaLimit returns the number of replicas that move credits pay for, in a region that has
+// replicaCount replicas, viewerCount viewers and freeShare of its capacity free.
+func (s *Settings) computeMoveReplicaLimit(replicaCount, viewerCount int, freeShare float64) float64 {
+	limit := s.MoveCopyShare * float64(replicaCount)
+	if freeShare < minSpareFreeShare {
+		return limit
+	}
+	return max(limit, s.SpareReplicasPerViewer*float64(viewerCount)-float64(replicaCount))
+}
+
 // addMoveCredits gives each server the credits of one PlanInterval. It keeps those of one moveCopyDuration.
 // A join needs only a positive balance, and hostUntilMove charges the replica's whole lifetime, so a balance can be negative.
-func (r *planningRound) addMoveCredits(meanReplicaCount float64) {
-	limit := int64(r.policy.settings.MoveCopyShare * max(meanReplicaCount, 1) * shareScale)
+func (r *planningRound) addMoveCredits(replicasPerServer float64) {
+	limit := int64(max(replicasPerServer, r.policy.settings.MoveCopyShare) * shareScale)
 	for _, server := range r.topology.servers {
 		server.moveCredits.Add(min(limit/int64(moveCopyDuration/PlanInterval), limit-server.moveCredits.Load()))
 	}

@@ -92,9 +92,10 @@ func (r *planningRound) measureRegion() {
 	p := r.policy
 	p.availableServerCount.Store(int32(serverCount))
 	p.addPrefetchCredits(1)
-	r.addMoveCredits(float64(replicaCount) / float64(max(serverCount, 1)))
+	freeShare := float64(freeBps) / float64(max(capacityBps, 1))
+	r.addMoveCredits(p.settings.computeMoveReplicaLimit(replicaCount, viewerCount, freeShare) / float64(max(serverCount, 1)))
 	r.meanCapacityBps = capacityBps / max(serverCount, 1)
-	p.meanFreeShare.Store(int64(float64(freeBps) / float64(max(capacityBps, 1)) * shareScale))
+	p.meanFreeShare.Store(int64(freeShare * shareScale))
 	p.hasRecovered = p.hasRecovered || (viewerCount > 0 && staleCount == 0)
 	isRestarting := !p.hasRecovered && r.now < restartGrace && r.now < instant(p.offersExpireAt.Load())
 	if p.degradedTickCount++; isRestarting || r.areReportsLate && !p.degraded.Load() || !isMostlyStale(staleCount, replicaCount) {

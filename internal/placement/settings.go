@@ -26,6 +26,8 @@ type Settings struct {
 	// MoveCopyShare is the share by which a region may receive more copies, so that entry servers send
 	// the first segments of streams that they will not host. Beyond that, they redirect such joins.
 	MoveCopyShare float64
+	// SpareReplicasPerViewer is the ratio of a region's replicas to its viewers up to which it may exceed MoveCopyShare.
+	SpareReplicasPerViewer float64
 	// SmallStreamReserve is the share of each server's capacity that a surging stream leaves to others
 	// while another region has capacity. Other streams with several replicas leave half of it.
 	SmallStreamReserve float64
@@ -67,6 +69,7 @@ func DefaultSettings() Settings {
 		HostingRule:            HostOnSurge,
 		SurgeViewersPerServer:  0.2,
 		MoveCopyShare:          0.05,
+		SpareReplicasPerViewer: 0.1,
 		SmallStreamReserve:     0.015,
 		StandbyFreeShare:       0.5,
 		StandbyCapacityShare:   0.2,
@@ -121,6 +124,9 @@ func (s Settings) ValidateValues() error {
 	}
 	if !(s.MoveCopyShare >= 0 && s.MoveCopyShare <= 1) {
 		return fmt.Errorf("setting MoveCopyShare is %v, expected 0 to 1", s.MoveCopyShare)
+	}
+	if !(s.SpareReplicasPerViewer >= 0 && s.SpareReplicasPerViewer <= 1) {
+		return fmt.Errorf("setting SpareReplicasPerViewer is %v, expected 0 to 1", s.SpareReplicasPerViewer)
 	}
 	if !(s.RelayCostShare >= 0 && s.RelayCostShare <= 1) {
 		return fmt.Errorf("setting RelayCostShare is %v, expected 0 to 1", s.RelayCostShare)
