@@ -21,6 +21,9 @@ func (s *Service) sendMessage(to cluster.NodeID, message *deliverypb.SlotMessage
 // HandleDisconnect implements peer.Handler.
 func (*Service) HandleDisconnect(cluster.NodeID) {}
 
+// NeedsSession implements peer.RetentionHandler.
+func (*Service) NeedsSession(cluster.NodeID) bool { return false }
+
 // HandleMessage implements peer.Handler.
 func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	var message deliverypb.SlotMessage

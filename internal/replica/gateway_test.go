@@ -164,3 +164,17 @@ func TestLostSubscriptionIsRenewedWithoutAnotherCandidate(t *testing.T) {
 		c.assertSource("a", "owner")
 	})
 }
+
+func TestSessionsThatAJoinMayWaitForAreNeeded(t *testing.T) {
+	runGatewayTest(t, func(t *testing.T, c *testCluster, gateways, others []cluster.NodeID) {
+		control, segments := controlHandler{c.hubs["owner"]}, segmentHandler{c.hubs["owner"]}
+		assertEqual(t, "the session with a gateway is needed", control.NeedsSession(gateways[0]), true)
+		assertEqual(t, "the session with another server is needed", control.NeedsSession(others[0]), false)
+		assertEqual(t, "its segment session is needed without a link", segments.NeedsSession(others[0]), false)
+		c.startReplica(others[0], "owner")
+		time.Sleep(segmentDuration)
+		assertEqual(t, "a subscriber's segment session is needed", segments.NeedsSession(others[0]), true)
+		control.getLink("backup").isGateway.Store(false)
+		assertEqual(t, "the session with the other origin is needed", control.NeedsSession("backup"), true)
+	})
+}

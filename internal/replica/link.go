@@ -23,6 +23,8 @@ type link struct {
 	usesSegments atomic.Bool
 	// isWarm is true once a segment has opened the congestion window towards the peer.
 	isWarm atomic.Bool
+	// isGateway is true once Hub.warmGateways has opened the connections.
+	isGateway atomic.Bool
 	// Only Hub.warmGateways uses these.
 	keptAliveAt time.Time
 	warmUpBytes int
@@ -43,6 +45,26 @@ func (h *Hub) getLink(peer cluster.NodeID) *link {
 		value, _ = h.links.LoadOrStore(peer, &link{hub: h, peer: peer})
 	}
 	return value.(*link)
+}
+
+// NeedsSession implements peer.RetentionHandler. It keeps the sessions that a join may wait for: with a gateway, and with the
+// other origin of a stream, which a query asks. A subscription has regular statuses, so its session is not idle.
+func (h controlHandler) NeedsSession(peer cluster.NodeID) bool {
+	if value, found := h.links.Load(peer); found && value.(*link).isGateway.Load() {
+		return true
+	}
+	for _, value := range h.replicas.Range {
+		if location := &value.(*Replica).GetSnapshot().Location; location.Owner == h.options.Self && location.Backup == peer {
+			return true
+		}
+	}
+	return false
+}
+
+// NeedsSession implements peer.RetentionHandler. The end of a link's segment session would end its subscriptions.
+func (h segmentHandler) NeedsSession(peer cluster.NodeID) bool {
+	_, found := h.links.Load(peer)
+	return found
 }
 
 func (h *Hub) sendUnsubscribe(to cluster.NodeID, key cluster.ReplicaKey) {

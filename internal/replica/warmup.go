@@ -46,6 +46,7 @@ func (h *Hub) warmGateways(now time.Time) {
 		link := h.getLink(gateway)
 		if now.Sub(link.keptAliveAt) >= keepAliveInterval {
 			link.keptAliveAt = now
+			link.isGateway.Store(true)
 			link.sendClockReading()
 			link.sendPayload(&replicapb.Segment{}, nil)
 		} else if byteCount > 2*link.warmUpBytes && link.isConnected() {

@@ -182,3 +182,6 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 func (r receiver) HandleDisconnect(id cluster.NodeID) {
 	r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.isHeartbeat) })
 }
+
+// NeedsSession implements peer.RetentionHandler. A connection for segments keeps its congestion window for the next takeover.
+func (r receiver) NeedsSession(cluster.NodeID) bool { return !r.isHeartbeat }

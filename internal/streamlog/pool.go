@@ -14,8 +14,12 @@ import (
 )
 
 const (
-	holderProtocol    = "ingest-holder"
-	holderIdleTimeout = 2 * time.Minute
+	holderProtocol = "ingest-holder"
+	// The first maxLastingClients close their connections after holderIdleTimeout. In a larger fleet an idle connection is
+	// rarely used again, so the others close after shortHolderIdleTimeout, which exceeds the usual durations of a segment.
+	maxLastingClients      = 16
+	holderIdleTimeout      = 2 * time.Minute
+	shortHolderIdleTimeout = 12 * time.Second
 	// flowControlWindow lets a whole segment cross a long link without waiting for a window update.
 	flowControlWindow = 16 << 20
 )
@@ -66,8 +70,12 @@ func (p *holderPool) getHolder(key connectionKey) (holder, error) {
 		return nil, errStopped
 	}
 	if p.connections[key] == nil {
+		idleTimeout := holderIdleTimeout
+		if len(p.connections) >= maxLastingClients {
+			idleTimeout = shortHolderIdleTimeout
+		}
 		connection, err := p.network.DialGRPC(key.id, holderProtocol,
-			grpc.WithIdleTimeout(holderIdleTimeout),
+			grpc.WithIdleTimeout(idleTimeout),
 			grpc.WithInitialWindowSize(flowControlWindow),
 			grpc.WithInitialConnWindowSize(flowControlWindow),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(peer.MaxMessageBytes)))

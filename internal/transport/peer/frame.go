@@ -14,6 +14,8 @@ const (
 	framePrefixBytes = 9
 	frameMessage     = 0
 	frameHeartbeat   = 1
+	// frameSurplusHeartbeat also permits the receiver to end the idle session.
+	frameSurplusHeartbeat = 2
 )
 
 // frame is encoded as its kind, two 32-bit lengths, the header and the payload.

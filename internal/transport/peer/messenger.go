@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -16,7 +17,7 @@ type Handler interface {
 	HandleMessage(from cluster.NodeID, header, payload []byte)
 	// HandleDisconnect reports that the session with peer failed to open or has ended, so
 	// messages in either direction may be lost. It follows every message of that session and
-	// precedes every message of the next. A session without messages ends after idleTimeout.
+	// precedes every message of the next. A session without messages ends after idleTimeout, or sooner with a RetentionHandler.
 	HandleDisconnect(peer cluster.NodeID)
 }
 
@@ -29,9 +30,10 @@ type ProgressHandler interface {
 // Messenger exchanges messages of one protocol with other nodes. Messages arrive at most once,
 // and in order within a session. A pair of nodes uses one connection in both directions.
 type Messenger struct {
-	network  *Network
-	protocol string
-	handler  Handler
+	network   *Network
+	protocol  string
+	handler   Handler
+	idleSlots *semaphore.Weighted
 
 	lifetime    context.Context // Ends when Run stops.
 	endLifetime context.CancelFunc
@@ -48,6 +50,7 @@ func NewMessenger(network *Network, protocol string, handler Handler) *Messenger
 		network:     network,
 		protocol:    protocol,
 		handler:     handler,
+		idleSlots:   semaphore.NewWeighted(maxIdleSessions),
 		lifetime:    lifetime,
 		endLifetime: endLifetime,
 		sessions:    make(map[cluster.NodeID]*session),

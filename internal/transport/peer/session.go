@@ -20,7 +20,6 @@ const (
 	// silenceTimeout ends a session whose peer has sent nothing, or accepted nothing. It replaces
 	// TCP's retransmission backoff, which would delay recovery after a long partition.
 	silenceTimeout = 15 * time.Second
-	idleTimeout    = 10 * time.Minute
 	// minSessionDuration spaces the dials to a peer that refuses or rejects connections.
 	minSessionDuration = 100 * time.Millisecond
 	maxQueuedFrames    = 1 << 16
@@ -46,6 +45,9 @@ type session struct {
 	// lastReadAt and lastMessageAt are durations since createdAt.
 	lastReadAt    atomic.Int64
 	lastMessageAt atomic.Int64
+	// isSurplusForPeer is true if the last frame read is a frameSurplusHeartbeat.
+	isSurplusForPeer atomic.Bool
+	hasIdleSlot      bool // Of Messenger.idleSlots. Only the writer uses it.
 
 	mu           sync.Mutex // Guards the fields below.
 	queue        []frame
@@ -104,7 +106,7 @@ func (s *session) attachConnection(connection *Conn) bool {
 
 func (s *session) runSession() {
 	defer close(s.done)
-	earliestEnd := time.After(minSessionDuration)
+	earliestEndAt := time.Now().Add(minSessionDuration)
 	var readers sync.WaitGroup
 	if s.accepted == nil {
 		readers.Go(s.readAttachedConnection)
@@ -118,11 +120,8 @@ func (s *session) runSession() {
 	readers.Wait()
 	s.messenger.network.options.Logger.Debug("peer session ended", "peer", s.peer, "protocol", s.messenger.protocol, "error", err)
 	s.messenger.handler.HandleDisconnect(s.peer)
-	if s.accepted == nil {
-		select {
-		case <-earliestEnd:
-		case <-s.messenger.lifetime.Done():
-		}
+	if remaining := time.Until(earliestEndAt); s.accepted == nil && remaining > 0 {
+		timing.SleepFor(s.messenger.lifetime, remaining)
 	}
 }
 
@@ -159,6 +158,7 @@ func (s *session) readFrames(connection net.Conn) {
 		if err != nil || s.ctx.Err() != nil {
 			return
 		}
+		s.isSurplusForPeer.Store(message.kind == frameSurplusHeartbeat)
 		if message.kind == frameMessage {
 			s.recordTime(&s.lastMessageAt)
 			s.messenger.handler.HandleMessage(s.peer, message.header, message.payload)
@@ -170,6 +170,7 @@ func (s *session) writeFrames(connection net.Conn) error {
 	writer := bufio.NewWriterSize(activityWriter{connection}, bufferBytes)
 	timer := time.NewTimer(getHeartbeatDelay())
 	defer timer.Stop()
+	defer s.releaseIdleSlot()
 	var lastWriteAt time.Time
 	for {
 		var frames []frame
@@ -181,11 +182,15 @@ func (s *session) writeFrames(connection net.Conn) error {
 			s.recordTime(&s.lastMessageAt)
 		case <-timer.C:
 			timer.Reset(getHeartbeatDelay())
-			if err := s.checkActivity(); err != nil {
+			if time.Since(s.createdAt)-time.Duration(s.lastReadAt.Load()) > silenceTimeout {
+				return errors.New("peer is silent")
+			}
+			heartbeatKind, err := s.checkIdleness()
+			if err != nil {
 				return err
 			}
 			if time.Since(lastWriteAt) > heartbeatInterval/2 {
-				frames = []frame{{kind: frameHeartbeat}}
+				frames = []frame{{kind: heartbeatKind}}
 			}
 		}
 		for _, message := range frames {
@@ -208,17 +213,6 @@ func getHeartbeatDelay() time.Duration {
 
 func (s *session) recordTime(timestamp *atomic.Int64) {
 	timestamp.Store(int64(time.Since(s.createdAt)))
-}
-
-func (s *session) checkActivity() error {
-	age := time.Since(s.createdAt)
-	if age-time.Duration(s.lastReadAt.Load()) > silenceTimeout {
-		return errors.New("peer is silent")
-	}
-	if age-time.Duration(s.lastMessageAt.Load()) > idleTimeout {
-		return errors.New("session is idle")
-	}
-	return nil
 }
 
 // activityReader records each read, so a large message on a slow link does not count as silence.
