@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -93,6 +94,9 @@ func (h *Hub) measureRendition(location cluster.StreamLocation, saved *segment.S
 	}
 	elements[index] = elements[index].WithFormat(inspected)
 	elements[index].BitrateBps = cmp.Or(saved.PeakBitrateBps, elements[index].BitrateBps)
+	if slices.Equal(elements, r.measured.ListRenditions()) {
+		return
+	}
 	if list, err := segment.NewRenditions(elements); err == nil { // A body can state any resolution.
 		r.setMeasuredRenditions(list, now)
 	}

@@ -65,8 +65,11 @@ func listScenarios() []scenario {
 		}
 	}
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
-	addScenario("tls-reference-link", 1, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 250, StreamCount: 10, Interval: segmentDuration})
-	scenarios[len(scenarios)-1].hasReferenceLink = true
+	for _, suffix := range []string{"", "-parts"} {
+		addScenario("tls-reference-link"+suffix, 1, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 250, StreamCount: 10, Interval: segmentDuration})
+		added := &scenarios[len(scenarios)-1]
+		added.hasReferenceLink, added.hasParts = true, suffix != ""
+	}
 	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
 	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {7500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
 		for _, prefix := range []string{"small", "tls-small"} {

@@ -60,6 +60,10 @@ func BenchmarkCongestionControl(b *testing.B) {
 		for _, algorithm := range []string{"cubic", "bbr"} {
 			b.Run(scenario.name+"/"+algorithm, func(b *testing.B) { measurePath(b, scenario, algorithm) })
 		}
+		for _, tsoRTTLog := range []int{KernelTSORTTLog, DeployedTSORTTLog, DeployedTSORTTLog + 1} {
+			scenario.options.TSORTTLog = tsoRTTLog
+			b.Run(fmt.Sprint(scenario.name, "/tso-rtt-log=", tsoRTTLog), func(b *testing.B) { measurePath(b, scenario, "bbr") })
+		}
 	}
 }
 

@@ -15,6 +15,11 @@ const (
 	queueCount    = 4
 	// defaultCongestionControl is that of Linux distributions.
 	defaultCongestionControl = "cubic"
+	// maxOffloadPackets fill the largest offloaded packet, of 64 KiB.
+	maxOffloadPackets = 45
+	// KernelTSORTTLog is the default of net.ipv4.tcp_tso_rtt_log, and DeployedTSORTTLog its value in deploy/90-bitlark.conf.
+	KernelTSORTTLog   = 9
+	DeployedTSORTTLog = 14
 	// ethernetHeaderBytes is counted by tc besides the IP packet.
 	ethernetHeaderBytes = 14
 )
@@ -35,6 +40,9 @@ type Options struct {
 	// BurstPackets, from 1 to MaxBurstPackets, is how many packets a sender's segmentation offload
 	// joins. The forwarder keeps time up to about 0.3 Gbit/s with 1, and 2.5 Gbit/s with 8.
 	BurstPackets int
+	// TSORTTLog, unless 0, is every host's net.ipv4.tcp_tso_rtt_log. The kernel then chooses the size of a host's bursts, and the
+	// forwarder divides them into BurstPackets.
+	TSORTTLog int
 	// InitialWindow is the initial congestion window of every host, in packets. 0 means the kernel's.
 	InitialWindow int
 	// LossShare is the probability that a packet to or from a client is lost.
@@ -114,16 +122,20 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 	if n.options.CongestionControl != "" {
 		clientRouteOptions = hostRouteOptions
 	}
+	minBurstPackets, maxBurstPackets := n.options.BurstPackets, n.options.BurstPackets
+	if n.options.TSORTTLog > 0 {
+		minBurstPackets, maxBurstPackets = 2, maxOffloadPackets
+	}
 	commands := []string{
 		"ip address add " + host.IP + "/24 dev uplink noprefixroute",
-		fmt.Sprintf("ip link set uplink gso_max_segs %d up", n.options.BurstPackets),
+		fmt.Sprintf("ip link set uplink gso_max_segs %d up", maxBurstPackets),
 		"ip route add 198.18.0.0/24 dev uplink" + hostRouteOptions,
 		"ip route add default via " + routerAddress + clientRouteOptions,
 	}
 	if rateBps > 0 {
 		wireBps := rateBps * (mtuBytes + ethernetHeaderBytes) / segmentPayloadBytes
 		commands = append(commands, fmt.Sprintf("tc qdisc add dev uplink root tbf rate %dbit burst %d latency 100ms",
-			wireBps, max(wireBps/8/1000, 2*bufferBytes)))
+			wireBps, max(wireBps/8/1000, 2*int64(max(maxBurstPackets, MaxBurstPackets))*mtuBytes)))
 	}
 	if err := host.RunCommands(commands...); err != nil {
 		return nil, err
@@ -132,7 +144,8 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 		// Only Reno is certain to be allowed as a namespace's default, and the machine's own may be BBR.
 		"ipv4/tcp_congestion_control":    "reno",
 		"ipv4/tcp_slow_start_after_idle": "0",
-		"ipv4/tcp_min_tso_segs":          strconv.Itoa(n.options.BurstPackets),
+		"ipv4/tcp_min_tso_segs":          strconv.Itoa(minBurstPackets),
+		"ipv4/tcp_tso_rtt_log":           strconv.Itoa(cmp.Or(n.options.TSORTTLog, KernelTSORTTLog)),
 		// All clients have one address, and must not inherit each other's slow-start threshold.
 		"ipv4/tcp_no_metrics_save": "1",
 		"ipv4/tcp_wmem":            "4096 16384 16777216",

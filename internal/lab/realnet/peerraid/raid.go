@@ -53,6 +53,7 @@ type Options struct {
 	LeaveAfterJoin    bool          `help:"A raid's viewers leave after their first segment, which measures many joins on idle links."`
 	Raids             int           `help:"Consecutive raids, each on a new stream." default:"7"`
 	CongestionControl string        `help:"Congestion control of all senders of both stacks. Default: Bitlark's servers choose theirs, and all others use CUBIC."`
+	TSORTTLog         int           `name:"tso-rtt-log" help:"The net.ipv4.tcp_tso_rtt_log of both stacks. Default: bursts of 8 packets."`
 	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
 }
 
@@ -121,7 +122,7 @@ func RunRaid(ctx context.Context, options Options, stack Stack, seed uint64, dir
 	}
 	network, err := realnet.NewNetwork(realnet.Options{
 		RoundTrip: linksim.ClientRoundTrip, ClientRateBps: int64(options.ClientMbps * 1e6),
-		CongestionControl: options.CongestionControl, BurstPackets: realnet.MaxBurstPackets,
+		CongestionControl: options.CongestionControl, BurstPackets: realnet.MaxBurstPackets, TSORTTLog: options.TSORTTLog,
 		InitialWindow: options.InitialWindow, LossShare: options.LossPercent / 100,
 	})
 	if err != nil {
