@@ -64,7 +64,7 @@ type Server struct {
 	MaxBitrateMbps     float64 `help:"Highest bitrate that a broadcast may declare, and the default, in Mbit/s." default:"10"`
 	MaxSlotsPerAddress int     `help:"Viewer slots that one client address may hold on this server; 0 is unlimited. Loopback is exempt." default:"256"`
 
-	CongestionControl string `help:"TCP congestion control towards viewers and distant nodes, on Linux. If the kernel refuses it, the server warns and uses the host's default." default:"bbr"`
+	CongestionControl string `help:"TCP congestion control towards viewers and nodes from a round trip of 2 ms, on Linux. If the kernel refuses it, the server warns and uses the host's default." default:"bbr"`
 
 	DrainTimeout time.Duration `help:"How long SIGTERM waits for the handover before the server exits anyway." default:"90s"`
 

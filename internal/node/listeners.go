@@ -41,6 +41,7 @@ func (m *member) servePublic(ctx context.Context, gate *startGate) error {
 	}()
 	return httpserver.Serve(ctx, listener, gate, httpserver.Options{
 		TLSConfig: m.publicTLS, Connections: m.connections, CPUQueue: m.cpuQueue, Logger: m.Logger, Metrics: m.Metrics,
+		CongestionControl: m.tcp.congestionControl,
 	})
 }
 

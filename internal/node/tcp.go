@@ -32,13 +32,10 @@ func (s *server) configureTCP(settings config.Server) {
 	s.addFlagGauge("congestion_control_missing", "1 if the kernel refuses the congestion-control setting.", func() bool { return s.tcp.congestionControlErr != nil })
 }
 
+// applyTo sets what a connection needs before its first packet. Its algorithm depends on the round trip of its handshake.
 func (t tcpSettings) applyTo(listener net.Listener) {
 	socket, isSocket := listener.(syscall.Conn)
-	if !isSocket || t.congestionControl == "" {
-		return
-	}
-	// configureTCP has reported a refusal.
-	if congestion.SetAlgorithm(socket, t.congestionControl) == nil && t.congestionControl == congestion.DefaultAlgorithm {
+	if isSocket && t.congestionControl == congestion.DefaultAlgorithm && t.congestionControlErr == nil {
 		congestion.ShortenTailLossRecovery(socket)
 	}
 }

@@ -31,8 +31,8 @@ ip -n client link set veth-client up
 echo 0 > /proc/sys/net/ipv4/tcp_slow_start_after_idle
 echo 4096 16384 16777216 > /proc/sys/net/ipv4/tcp_wmem
 ip netns exec client sh -c 'echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range; echo 1 > /proc/sys/net/ipv4/tcp_tw_reuse'
-ip route replace 192.0.2.0/24 dev veth-server congctl "$1"
-ip route replace local 192.0.2.1 dev veth-server table local congctl "$1"
+ip route replace 192.0.2.0/24 dev veth-server congctl lock "$1"
+ip route replace local 192.0.2.1 dev veth-server table local congctl lock "$1"
 `
 
 // steeringScript keeps each side's packet processing on its own cores, as a network card does.
@@ -50,7 +50,7 @@ ip -n client route replace 192.0.2.0/24 dev veth-client quickack $(($1 > 0))
 
 // referenceLinkScript routes the clients through the devices of a realnet.Link, and steers as steeringScript does.
 const referenceLinkScript = `
-ip route add 192.0.2.2 dev "$1" src 192.0.2.1 congctl "$2" initcwnd 64
+ip route add 192.0.2.2 dev "$1" src 192.0.2.1 congctl lock "$2" initcwnd 64
 ip -n client route add 192.0.2.1 dev "$1" src 192.0.2.2 quickack 1
 echo "$3" > /proc/sys/net/ipv4/tcp_tso_rtt_log
 echo 1 > /proc/sys/net/ipv4/tcp_no_metrics_save

@@ -118,7 +118,7 @@ func (n *Network) AddHost(rateBps int64) (*Host, error) {
 		return nil, err
 	}
 	clientRouteOptions := fmt.Sprintf(" initcwnd %d", n.options.InitialWindow)
-	hostRouteOptions := clientRouteOptions + " congctl " + cmp.Or(n.options.CongestionControl, defaultCongestionControl)
+	hostRouteOptions := clientRouteOptions + " congctl lock " + cmp.Or(n.options.CongestionControl, defaultCongestionControl)
 	if n.options.CongestionControl != "" {
 		clientRouteOptions = hostRouteOptions
 	}

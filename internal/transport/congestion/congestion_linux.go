@@ -14,8 +14,8 @@ import (
 // minLongRoundTrip separates paths between sites from those inside one. Below it, CUBIC carries 70 Mbit/s at 1% loss.
 const minLongRoundTrip = 2 * time.Millisecond
 
-// SetAlgorithm selects the algorithm of a TCP socket. The connections of a listener inherit it, unless
-// their route has a congctl attribute. After an error the socket keeps the host's default.
+// SetAlgorithm selects the algorithm of a TCP socket. It fails if the socket's route has a locked congctl attribute.
+// After an error the socket keeps the host's default.
 func SetAlgorithm(socket syscall.Conn, algorithm string) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
@@ -32,13 +32,15 @@ func SetAlgorithmIfDistant(connection net.Conn, algorithm string) {
 	if !isSocket || algorithm == "" {
 		return
 	}
+	var isDistant bool
 	if rawSocket, err := socket.SyscallConn(); err == nil {
 		_ = rawSocket.Control(func(descriptor uintptr) { // The caller's next write reports a closed connection.
 			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			if err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minLongRoundTrip {
-				_ = setSocketOption(int(descriptor), algorithm)
-			}
+			isDistant = err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minLongRoundTrip
 		})
+	}
+	if isDistant {
+		_ = SetAlgorithm(socket, algorithm)
 	}
 }
 

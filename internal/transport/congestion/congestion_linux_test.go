@@ -1,8 +1,11 @@
 package congestion_test
 
 import (
+	"context"
 	"io"
+	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -14,30 +17,41 @@ import (
 
 	"bitlark.example/bitlark/internal/lab/realnet"
 	"bitlark.example/bitlark/internal/transport/congestion"
+	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/peer/peertest"
 	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
-// Every Linux kernel has Reno and allows it, and none uses it by default.
-func TestAcceptedConnectionInheritsTheCongestionControl(t *testing.T) {
-	listener, err := rawsocket.ListenTCP("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// recordingListener passes on each connection that it accepts.
+type recordingListener struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (l recordingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- connection
 	}
-	defer listener.Close()
-	if err := congestion.SetAlgorithm(listener.(syscall.Conn), "reno"); err != nil {
-		t.Fatal(err)
-	}
-	dialed, err := net.Dial("tcp", listener.Addr().String())
+	return connection, err
+}
+
+func TestServerChangesTheAlgorithmOfADistantClient(t *testing.T) {
+	network, _, listener := startNetwork(t)
+	recording := recordingListener{listener, make(chan net.Conn, 1)}
+	peertest.StartService(t, func(ctx context.Context) error {
+		return httpserver.Serve(ctx, recording, http.NotFoundHandler(), httpserver.Options{CongestionControl: "cubic", Logger: slog.Default()})
+	})
+	dialed, err := network.Clients.Dial(t.Context(), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer dialed.Close()
-	accepted, err := listener.Accept()
-	if err != nil {
+	_, _ = io.WriteString(dialed, "GET / HTTP/1.1\r\nHost: server\r\n\r\n") // The read reports a failure.
+	if _, err := dialed.Read([]byte{0}); err != nil {
 		t.Fatal(err)
 	}
-	defer accepted.Close()
-	assertAlgorithm(t, accepted, "reno")
+	assertAlgorithm(t, <-recording.accepted, "cubic")
 }
 
 func assertAlgorithm(t *testing.T, connection net.Conn, expected string) {
@@ -54,7 +68,8 @@ func assertAlgorithm(t *testing.T, connection net.Conn, expected string) {
 	}
 }
 
-func TestOnlyDistantConnectionChangesItsAlgorithm(t *testing.T) {
+// startNetwork returns a listener whose host has Reno by default, 10 ms from the clients.
+func startNetwork(t *testing.T) (*realnet.Network, *realnet.Host, net.Listener) {
 	if _, err := exec.LookPath("ip"); err != nil || os.Geteuid() != 0 {
 		t.Skip("network namespaces need root and iproute2")
 	}
@@ -62,7 +77,7 @@ func TestOnlyDistantConnectionChangesItsAlgorithm(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer network.Close()
+	t.Cleanup(func() { network.Close() })
 	host, err := network.AddHost(0)
 	if err != nil {
 		t.Fatal(err)
@@ -71,7 +86,12 @@ func TestOnlyDistantConnectionChangesItsAlgorithm(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
+	return network, host, listener
+}
+
+func TestOnlyDistantConnectionChangesItsAlgorithm(t *testing.T) {
+	network, host, listener := startNetwork(t)
 	for source, expected := range map[*realnet.Namespace]string{host.Namespace: "reno", network.Clients: "cubic"} {
 		dialed, err := source.Dial(t.Context(), listener.Addr().String())
 		if err != nil {

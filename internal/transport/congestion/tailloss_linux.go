@@ -12,7 +12,8 @@ import (
 const minRetransmissionTimeout = 50 * time.Millisecond
 
 // ShortenTailLossRecovery speeds the retransmission of the last packet of a handshake or a response, on the connections of
-// listener. Use it only with BBR, which keeps its rate after a needless timeout. A kernel before 6.15 keeps its own timeout.
+// listener. Use it only if distant clients get BBR, which keeps its rate after a needless timeout.
+// A kernel before 6.15 keeps its own timeout.
 func ShortenTailLossRecovery(listener syscall.Conn) {
 	socket, err := listener.SyscallConn()
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 const (
@@ -38,6 +39,8 @@ const (
 type Options struct {
 	// TLSConfig is nil for plain HTTP.
 	TLSConfig *tls.Config
+	// CongestionControl, unless empty, is the algorithm of the connections with distant clients.
+	CongestionControl string
 	// Connections must be unused. If it is nil, any idle connection may be replaced at the limit.
 	Connections *ConnectionTable
 	// CPUQueue admits TLS handshakes. Serve runs it until its connections have closed, and creates it if it is nil.
@@ -121,6 +124,7 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) e
 			socket.Close()
 			continue
 		}
+		congestion.SetAlgorithmIfDistant(socket, s.CongestionControl)
 		accepted := s.newConnection(socket)
 		if evicted := s.Connections.addConnection(accepted); evicted != nil {
 			evicted.abortConnection()
