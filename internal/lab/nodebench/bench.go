@@ -30,7 +30,7 @@ type Options struct {
 	Loopback          bool          `help:"Connect over loopback instead of the veth pair. It flatters every server."`
 	ServerCoreCount   uint8         `help:"Cores of the server, instead of the scenario's count. Raise it if a server is saturated under a cadence."`
 	BurstPackets      uint8         `help:"Packets that the server sends, and a client acknowledges, at once. Default: 8 in mix, otherwise 64 KiB."`
-	TSORTTLog         uint8         `name:"tso-rtt-log" default:"9" help:"The server's net.ipv4.tcp_tso_rtt_log in tls-reference-link. The kernel's default is 9."`
+	TSORTTLog         uint8         `name:"tso-rtt-log" default:"14" help:"The server's net.ipv4.tcp_tso_rtt_log in tls-reference-link, as in deploy/90-bitlark.conf. The kernel's default is 9."`
 	Repeats           int           `default:"3" help:"Runs of each server, in alternation."`
 	Warmup            time.Duration `default:"4s" help:"Time under load before each measurement."`
 	Duration          time.Duration `default:"6s" help:"Length of each measurement; a multiple of 2s."`

@@ -60,7 +60,7 @@ func BenchmarkCongestionControl(b *testing.B) {
 		for _, algorithm := range []string{"cubic", "bbr"} {
 			b.Run(scenario.name+"/"+algorithm, func(b *testing.B) { measurePath(b, scenario, algorithm) })
 		}
-		for _, tsoRTTLog := range []int{KernelTSORTTLog, DeployedTSORTTLog, DeployedTSORTTLog + 1} {
+		for _, tsoRTTLog := range []int{KernelTSORTTLog, DeployedTSORTTLog} {
 			scenario.options.TSORTTLog = tsoRTTLog
 			b.Run(fmt.Sprint(scenario.name, "/tso-rtt-log=", tsoRTTLog), func(b *testing.B) { measurePath(b, scenario, "bbr") })
 		}
