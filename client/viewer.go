@@ -58,7 +58,7 @@ type ViewerOptions struct {
 	// segment. One that is abandoned after some of its bytes is covered by the next Gap. While parts
 	// arrive, the Viewer leaves a silent server 1.5 s sooner than StallTimeout.
 	OnPart func(PartialDelivery)
-	// Transport receives one RoundTrip call per HTTP exchange, and at most three at a time. The Viewer
+	// Transport receives one RoundTrip call per HTTP exchange, and at most four at a time. The Viewer
 	// observes its handshakes through net/http/httptrace, and reuses a request after closing its response.
 	// Default: NewViewerTransport of a clone of http.DefaultTransport that tries each address of a host name.
 	Transport http.RoundTripper

@@ -9,10 +9,10 @@
 //     budget is spent, it repeats those without end, and any other refusal three times. A refusal delays that by at
 //     least its Retry-After. Otherwise it tries its next candidate, and returns to that node if the candidate does not
 //     answer.
-//  2. Keep a slow attempt open. When it is overdue, a second one starts, and a third replaces the older. An overdue
-//     poll does not count, because it needs no handshake. The first 200 or 204 cancels all others, and a 102 or a
-//     refusal of a poll cancels those without a handshake. A body that is incomplete at its Bitlark-Body-Timeout is
-//     abandoned.
+//  2. Keep a slow attempt open. When it is overdue, a second one starts, and a third replaces the older. If that waits
+//     in a node's queue, it stays until the third has a connection. An overdue poll does not count, because it needs no
+//     handshake. The first 200 or 204 cancels all others, and a 102 or a refusal of a poll cancels those without a
+//     handshake. A body that is incomplete at its Bitlark-Body-Timeout is abandoned.
 //  3. Spend a budget. It holds 6 s, and each 200 or 204 restores it (half, if it was late). A timeout or a refusal on
 //     a new connection costs 3 s, and a failed connection 1.5 s. So three attempts start despite timeouts (four if the
 //     first three go to the standbys), or five despite failures, and then one in every 2 to 4 s or 1 to 2 s. It is 5

@@ -44,6 +44,9 @@ func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 		if p.hasFailedDial {
 			p.hasFailedDial, p.candidates.returnCount = false, 0
 		}
+		if id == p.lastID {
+			p.removeSurplusAttempt()
+		}
 	}
 }
 
@@ -66,6 +69,9 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 		if p.preparesFrom == Never {
 			p.preparesFrom = now
 		}
+	}
+	if id == p.lastID {
+		p.removeSurplusAttempt()
 	}
 }
 

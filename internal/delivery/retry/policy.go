@@ -310,15 +310,33 @@ func (p *Policy[Node]) precedesFirstEntry(node Node) bool {
 	return len(standbys) > 0 && standbys[len(standbys)-1] == node && p.budget.balance < handshakeCost && !p.budget.hasBackedOff()
 }
 
-// addAttempt replaces one of two attempts that are not polls: the older, unless it has answered last.
+// addAttempt postpones the replacement of an attempt that waits in a node's queue until added has a connection.
+// The candidates of a failed region would otherwise cost it that position, for a dial that fails at once.
 func (p *Policy[Node]) addAttempt(added attempt[Node]) {
-	if index := len(p.attempts) - 2; index >= 0 && p.attempts[index].state != stateServed {
-		if p.attempts[index].answeredAt > p.attempts[index+1].answeredAt {
-			index++
-		}
+	p.removeSurplusAttempt()
+	p.attempts = append(p.attempts, added)
+	if index := p.findSurplusAttempt(); index >= 0 && p.attempts[index].stage != stageConnected {
+		p.removeSurplusAttempt()
+	}
+}
+
+// findSurplusAttempt returns the index of the attempt that the newest of three replaces, or -1: the oldest, unless it
+// has answered last. A poll does not count.
+func (p *Policy[Node]) findSurplusAttempt() int {
+	index := len(p.attempts) - 3
+	if index < 0 || p.attempts[index].state == stateServed {
+		return -1
+	}
+	if p.attempts[index].answeredAt > p.attempts[index+1].answeredAt {
+		return index + 1
+	}
+	return index
+}
+
+func (p *Policy[Node]) removeSurplusAttempt() {
+	if index := p.findSurplusAttempt(); index >= 0 {
 		p.attempts = slices.Delete(p.attempts, index, index+1)
 	}
-	p.attempts = append(p.attempts, added)
 }
 
 // getAwaitedTime returns until when an attempt other than ignored makes a request to node a duplicate.

@@ -149,6 +149,7 @@ func TestResumeKeepsItsPollAndItsHandshakesAtBusyStandbys(t *testing.T) {
 	far := p.expectAttempt("far", p.now+200*millisecond)
 	p.connectSilently(far)
 	third := p.expectAttempt("entry", p.now+200*millisecond)
+	p.connectSilently(third)
 	p.expectInFlight(poll, far, third)
 	if p.waitForAttempt(); p.now < timeouts.SilenceTimeout+2*time.Second {
 		t.Errorf("the fourth attempt started at %v, expected at least 2s after the first", p.now)
@@ -182,7 +183,9 @@ func TestThirdAttemptKeepsTheOlderOneIfOnlyThatHasAnswered(t *testing.T) {
 	first := p.expectAttempt("a", 0)
 	p.RecordHandshake(0, first, true)
 	p.connectSilently(p.expectAttempt("b", timeouts.SilenceTimeout))
-	p.expectInFlight(first, p.expectAttempt("c", p.now+200*millisecond))
+	third := p.expectAttempt("c", p.now+200*millisecond)
+	p.connectSilently(third)
+	p.expectInFlight(first, third)
 }
 
 func TestSilentPollDoesNotDelayTheAttemptAfterARefusal(t *testing.T) {
@@ -456,16 +459,17 @@ func TestLastingRefusalsSlowAllButADisplacedViewerWithoutCapacity(t *testing.T) 
 
 func TestUnansweredDialEndsWhileThePollIsOpen(t *testing.T) {
 	p, poll := newServedPolicy(t)
-	p.connectSilently(p.expectAttempt("near", timeouts.SilenceTimeout))
+	near := p.expectAttempt("near", timeouts.SilenceTimeout)
+	p.connectSilently(near)
 	far := p.waitForAttempt().Attempt
 	p.connectSilently(far)
 	entry := p.waitForAttempt().Attempt
 	p.RecordDial(p.now, entry)
 	for deadline := p.now + timeouts.SilenceTimeout/2; p.GetWakeTime() <= deadline; p.Advance(p.now) {
-		p.expectInFlight(poll, far, entry)
+		p.expectInFlight(poll, near, far, entry)
 		p.now = p.GetWakeTime()
 	}
-	p.expectInFlight(poll, far)
+	p.expectInFlight(poll, near, far)
 }
 
 func TestLateRefusalKeepsTheViewerAtItsServer(t *testing.T) {
@@ -477,4 +481,20 @@ func TestLateRefusalKeepsTheViewerAtItsServer(t *testing.T) {
 	p.Advance(p.now)
 	p.RecordRefusal(p.now, poll, time.Second, false)
 	p.expectInFlight(p.expectAttempt("own", p.now+time.Second))
+}
+
+func TestFailedDialCostsNoPositionInAQueue(t *testing.T) {
+	p, poll := newServedPolicy(t)
+	p.RecordFailure(0, poll)
+	near := p.expectAttempt("near", 0)
+	p.connectSilently(near)
+	far := p.expectAttempt("far", timeouts.SilenceTimeout)
+	p.connectSilently(far)
+	third := p.waitForAttempt().Attempt
+	p.RecordDial(p.now, third)
+	p.RecordFailure(p.now, third)
+	p.expectInFlight(near, far)
+	fourth := p.waitForAttempt().Attempt
+	p.connectSilently(fourth)
+	p.expectInFlight(far, fourth)
 }
