@@ -96,7 +96,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
 	}
-	if mayRedirect && reason == causeStale && err != nil { // The partition has begun during the lookup.
+	if mayRedirect && reason == causeStale { // A partition may have become evident during the lookup.
 		if redirect := s.leavePartition(reason); redirect != nil {
 			return redirect
 		}

@@ -38,9 +38,9 @@
 // # Joins
 //
 // A join starts at a directory node, or at a server of the entry list (docs/reference/api.md). That has the healthy
-// servers of the two nearest regions, full ones included, weighted by free capacity plus 1% of capacity. An entry
-// server that has the stream and capacity serves the viewer. Otherwise it asks a directory node. The entry server
-// hosts the stream in these cases:
+// servers of the two nearest regions, full ones included, weighted by free capacity plus 1% of capacity. A region
+// without reports stays in its own list while its servers have their leases. An entry server that has the stream and
+// capacity serves the viewer. Otherwise it asks a directory node. The entry server hosts the stream in these cases:
 //
 //   - The stream is surging: within 2 s it grew by 5 viewers plus SurgeViewersPerServer for each server, beyond its
 //     turnover. A local copy takes milliseconds, and a redirect 62 ms.
@@ -135,10 +135,11 @@
 //   - All of a region's directory nodes are down: Its servers ask the two nearest regions, and then etcd. They keep
 //     their viewers, and serve those that enter at them.
 //
-// A degraded region that hears no other for 1.5 s is isolated. Its servers give up each viewer at a proof age from
-// 2.75 to 4.5 s. For 10 s, directory nodes divide them among the nearest regions with five times the servers, by the
-// last summaries, and keep a small stream's viewers together. Later viewers go to directory nodes of the two nearest
-// regions.
+// The servers of a region that is cut off from two or more others send their viewers to standbys (package delivery).
+// Otherwise, a degraded region that hears no other for 1.5 s is isolated. Its servers give up each viewer at a proof
+// age from 2.75 to 4.5 s. For 10 s, directory nodes divide them among the nearest regions with five times the servers,
+// by the last summaries, and keep a small stream's viewers together. Later viewers go to directory nodes of the two
+// nearest regions.
 //
 // # Settings
 //

@@ -30,24 +30,28 @@ func NewEntryServer(id cluster.NodeID, freeBps, capacityBps int64) EntryServer {
 // BuildEntryList returns the entry servers of the nearest two regions that have any, beginning with
 // region. The caller serializes it with the other calls of policy.
 func BuildEntryList(now time.Time, policy Policy, roster *cluster.Roster, region string) []EntryServer {
-	entries := collectEntryServers(roster, region, func(region string) []EntryServer { return policy.ListEntryServers(now, region) })
-	if len(entries) == 0 {
-		return BuildEntryListFromRoster(roster, region)
+	listHealthy := func(region string) []EntryServer { return policy.ListEntryServers(now, region) }
+	// A list is used for 30 s, and late reports or summaries do not show that a region has failed. Only its leases do.
+	mayBeLate := len(listHealthy(region)) == 0 && !policy.IsIsolated(now) && len(listLeasedEntryServers(roster, region)) > 0
+	if entries := collectEntryServers(roster, region, listHealthy); len(entries) > 0 && !mayBeLate {
+		return entries
 	}
-	return entries
+	return BuildEntryListFromRoster(roster, region)
 }
 
 // BuildEntryListFromRoster is BuildEntryList for a node that has no report of a healthy server. It
 // takes the servers that have a lease and accept clients.
 func BuildEntryListFromRoster(roster *cluster.Roster, region string) []EntryServer {
-	return collectEntryServers(roster, region, func(region string) (entries []EntryServer) {
-		for _, member := range roster.ListMembers(cluster.RoleServer, region) {
-			if member.Live && member.AcceptsClients() {
-				entries = append(entries, NewEntryServer(member.ID, 0, member.CapacityBps))
-			}
+	return collectEntryServers(roster, region, func(region string) []EntryServer { return listLeasedEntryServers(roster, region) })
+}
+
+func listLeasedEntryServers(roster *cluster.Roster, region string) (entries []EntryServer) {
+	for _, member := range roster.ListMembers(cluster.RoleServer, region) {
+		if member.Live && member.AcceptsClients() {
+			entries = append(entries, NewEntryServer(member.ID, 0, member.CapacityBps))
 		}
-		return entries
-	})
+	}
+	return entries
 }
 
 func collectEntryServers(roster *cluster.Roster, region string, listServers func(region string) []EntryServer) []EntryServer {

@@ -153,3 +153,17 @@ func BenchmarkEntryLookups(b *testing.B) {
 		})
 	}
 }
+
+func TestEntryListKeepsARegionWhoseReportsAreLate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		defer f.servers["east-server-0"].pauseServer(t)()
+		defer f.servers["east-server-1"].pauseServer(t)()
+		time.Sleep(2 * placement.SessionTimeout)
+		for _, node := range []string{"east-directory-0", "west-directory-0"} {
+			body := f.sendRequest(http.MethodGet, "http://"+node+"/v1/entry?region=east", "", "", http.StatusOK).Body.String()
+			if !strings.Contains(body, "east-server-0") {
+				t.Errorf("entry list of %s = %s, expected the servers of east, which have their leases", node, body)
+			}
+		}
+	})
+}
