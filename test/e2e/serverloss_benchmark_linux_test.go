@@ -217,8 +217,10 @@ func (l *serverLoss) watchStream(ctx context.Context, stream string, regionIndex
 }
 
 func (v *lossViewer) recordRetry(cause error, _ time.Duration) {
-	if _, isRefusal := errors.AsType[*client.Problem](cause); isRefusal && v.killedAt.Load() != nil {
-		v.refusalCount.Add(1)
+	if refusal, isRefusal := errors.AsType[*client.Problem](cause); isRefusal && v.killedAt.Load() != nil {
+		if v.refusalCount.Add(1) == 1 {
+			v.b.Logf("first refusal, %v after the kill: %v", time.Since(*v.killedAt.Load()), refusal)
+		}
 	}
 	if v.killedAt.Load() != nil && v.isAtVictim.Swap(false) {
 		v.displacedCount.Add(1)
