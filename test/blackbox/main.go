@@ -79,7 +79,7 @@ func defineLoadFlags(flags *flag.FlagSet) *traffic.Options {
 	flags.BoolVar(&options.EntersAtServers, "enter-at-servers", true, "make three viewers in four join from an entry list")
 	flags.BoolVar(&options.HasControlStream, "control-stream", false, "run only two equal streams with --viewers fast viewers each, and compare their lags")
 	flags.BoolVar(&options.HasParts, "parts", false, "add three streams that are published and watched in parts, one with renditions, at whose servers the faults aim")
-	flags.BoolVar(&options.HasIngress, "ingress", false, "add a stream over RTMP and one over SRT, at whose servers the faults aim; needs ffmpeg")
+	flags.BoolVar(&options.HasIngress, "ingress", false, "add streams over RTMP, SRT and ffmpeg's HLS muxer, at whose servers the faults aim; needs ffmpeg")
 	flags.StringVar(&options.MultitrackEncoder, "multitrack-ffmpeg", "", "path of ffmpeg 8 or later; with --ingress, add an RTMP stream with two video tracks")
 	flags.BoolVar(&options.HasAccessChanges, "access", false, "add streams that become private and public, lose their keys and are taken down during the faults")
 	flags.Func("adversaries", "kinds of viewers that disturb the raided stream, separated by commas: "+strings.Join(traffic.ListAdversaryNames(), ","),

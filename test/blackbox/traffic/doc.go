@@ -33,8 +33,8 @@
 // s. The checks parts/* apply the promises for parts (docs/promises.md) to what their applications get, and to a fetch
 // of every part at the end. They do not check those viewers' freshness or admission.
 //
-// --ingress adds a stream over RTMP and one over SRT, and aims the faults at their servers too. ffmpeg sends H.264 whose
-// frames all differ, with AAC. It is killed every one to three minutes, and reconnects at the next ingress. Six Go
+// --ingress adds streams over RTMP, SRT and ffmpeg's HLS muxer, and aims the faults at their servers too. ffmpeg sends
+// H.264 whose frames all differ, with AAC. It is killed every one to three minutes, and reconnects at the next ingress. Six Go
 // viewers watch each stream, and each segment that a listing or a clip of the window has is fetched twice.
 // --multitrack-ffmpeg adds an RTMP stream with two video tracks, of which the second is checked.
 //

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/test/blackbox/deployment"
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
@@ -23,6 +25,8 @@ const (
 	ingressViewerCount  = 6
 	transportPacketSize = 188
 )
+
+var clipNumberPattern = regexp.MustCompile(`\d+/segment\.`)
 
 // sourceVideo is the input of the encoders. No two of its frames are equal.
 type sourceVideo struct {
@@ -145,7 +149,13 @@ func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 	for index := random.IntN(len(l.cluster.Ingresses)); ctx.Err() == nil; WaitForDuration(ctx, keyframeInterval) {
 		index = (index + 1) % len(l.cluster.Ingresses)
 		program, outputArguments := "ffmpeg", []string{"-f", "flv", l.cluster.RTMPURLs[index] + "/" + stream.name + "." + stream.key}
+		node := l.cluster.Ingresses[index]
 		switch stream.profile {
+		case "hls-muxer":
+			node = drawElement(random, l.cluster.ListNodes(deployment.RoleDirectory))
+			outputArguments = strings.Fields(fmt.Sprintf("-f hls -hls_time 2 -method PUT -ignore_io_errors 1 %s/ingest/%s/%s/%d/index.m3u8",
+				node.URL, stream.name, stream.key, time.Now().UnixNano()))
+			outputArguments = append([]string{"-headers", fmt.Sprint("Bitlark-Bitrate: ", l.options.BitrateBps)}, outputArguments...)
 		case "srt":
 			outputArguments = []string{"-f", "mpegts", l.cluster.SRTURLs[index] + "?latency=2000000&connect_timeout=10000&streamid=" + stream.name + "." + stream.key}
 		case "multitrack":
@@ -153,7 +163,7 @@ func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 		}
 		position := l.getOffset().Truncate(keyframeInterval) + keyframeInterval
 		connection := history.Exchange{
-			Kind: history.KindConnection, Client: "encoder-" + stream.name, Stream: stream.name, Node: l.cluster.Ingresses[index].ID,
+			Kind: history.KindConnection, Client: "encoder-" + stream.name, Stream: stream.name, Node: node.ID,
 			Index: uint64(position / history.FrameDuration), StartedAt: l.getOffset(),
 		}
 		encoderContext, cancel := context.WithTimeout(ctx, time.Minute+drawDuration(random, 2*time.Minute))
@@ -228,8 +238,10 @@ func (l *Load) listWindowNumbers(ctx context.Context, stream *stream, usesClip b
 	if !usesClip {
 		_ = json.Unmarshal(body, &listing) // A later listing has the segments that a failed one lacks.
 	} else if listing.Complete = exchange.Status == http.StatusOK; listing.Complete {
-		for _, entry := range parsePlaylist(string(body)).Entries {
-			numbers = append(numbers, entry.Number)
+		for _, uri := range listURIs(string(body)) {
+			var number uint64
+			_, _ = fmt.Sscanf(clipNumberPattern.FindString(uri), "%d", &number) // No segment has the number 0.
+			numbers = append(numbers, number)
 		}
 	}
 	for _, segment := range listing.Segments {

@@ -38,7 +38,7 @@ type Options struct {
 	HasParts bool
 	// HasAccessChanges adds streams that become private and public, lose their keys and are taken down.
 	HasAccessChanges bool
-	// HasIngress adds a stream over RTMP and one over SRT, from ffmpeg.
+	// HasIngress adds three streams from ffmpeg: over RTMP, over SRT, and from its HLS muxer to a directory node.
 	HasIngress bool
 	// MultitrackEncoder is the path of ffmpeg 8 or later. With HasIngress it adds an RTMP stream with two video tracks.
 	MultitrackEncoder string
@@ -101,7 +101,7 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 		}
 	}
 	if options.HasIngress {
-		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}}
+		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}, {profile: "hls-muxer"}}
 		if options.MultitrackEncoder != "" {
 			load.ingressStreams = append(load.ingressStreams, &stream{profile: "multitrack", watchedRendition: "64p-2"})
 		}

@@ -112,12 +112,19 @@ func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map
 		}
 		frame := int(e.Index) + position
 		isMissing := frameNumbers[streamFrame{e.Stream, frame}] == 0
-		isExcused := v.mayStopSaves(e.Stream, sentAt, sentAt+openTailTime) || !e.Canceled && sentAt > e.FinishedAt-unsavedTime-openTailTime ||
+		isExcused := v.mayStopSaves(e.Stream, sentAt, sentAt+openTailTime) || v.isReceiverFailing(e.Node, sentAt) ||
+			!e.Canceled && sentAt > e.FinishedAt-unsavedTime-openTailTime ||
 			e.FinishedAt < sentAt+unsavedTime+openTailTime && isStarting(sentAt+openTailTime)
 		// Consecutive missing frames are one finding.
 		v.checkExcusable(!isMissing || wasMissing, isExcused, "ingress/frame-lost", &e.Exchange, "no segment has frame %d, which was sent at %v", frame, sentAt)
 		wasMissing = isMissing && !isExcused
 	}
+}
+
+// isReceiverFailing reports whether the node to which an encoder sends fails before the frame of sentAt is in a whole segment.
+func (v *validator) isReceiverFailing(node string, sentAt time.Duration) bool {
+	faults := v.listFaults(sentAt, sentAt+openTailTime, history.ScopeTransparent, history.ScopePartition)
+	return slices.ContainsFunc(faults, func(fault history.Fault) bool { return slices.Contains(fault.Nodes, node) })
 }
 
 // mayStopSaves reports whether a fault in [from, to] has stopped or cut off both holders of the stream, or one together with etcd.

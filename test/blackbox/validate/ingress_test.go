@@ -64,6 +64,8 @@ func TestEachCheckOfAnIngressFindsItsViolation(t *testing.T) {
 		"loss of one holder":        {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeServer) }},
 		"partition of both holders": {"", func(f *ingressFixture) { f.partitionNodes("server-1", "server-2") }},
 		"partition of one holder":   {"ingress/frame-lost", func(f *ingressFixture) { f.partitionNodes("server-1", "server-3") }},
+		"failed receiver":           {"", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent); f.connection.Node = "server-1" }},
+		"another directory node":    {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent) }},
 		"silent end":                {"ingress/frame-lost", func(f *ingressFixture) { f.connection.FinishedAt *= 2 }},
 		"no marker":                 {"ingress/unmarked-loss", func(f *ingressFixture) { f.loseFrames(history.ScopeHolders); f.received[6].Discontinuity = false }},
 		"loss inside":               {"ingress/wrong-frames", func(f *ingressFixture) { f.received[5].Frames = slices.Delete(f.received[5].Frames, 3, 4) }},
