@@ -1,6 +1,10 @@
 package metadata_test
 
 import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// leaseResolution is twice the unit in which etcd reports the lifetime of a lease. A start that follows an election sooner is not detected.
+// leaseResolution is twice the unit in which etcd reports the lifetime of a lease. No number is assigned that soon after an election.
 const leaseResolution = 2 * time.Second
 
 func startExternalEtcd(t *testing.T) *metadatatest.Etcd {
@@ -38,6 +42,71 @@ func TestEmptyNodesDoNotTrustARolledBackExternalEtcd(t *testing.T) {
 	record := getRecord(t, etcd.StartClient(t, newMember("empty")), "s")
 	if actual := max(record.ReservedLimit, record.ColdStartMinimum); actual < usedReservedLimit {
 		t.Errorf("the stream continues above number %d, expected at least %d", actual, usedReservedLimit)
+	}
+}
+
+func TestNoNumberIsAssignedUntilAStartOfAnExternalEtcdIsDetectable(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
+	etcd.IsExternal = true
+	grantedAt := time.Now() // Of the lease, at the earliest.
+	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
+	swapRecord(t, etcd.StartClient(t, newMember("a")), metadata.StreamRecord{Stream: "s", IsUnsealed: true})
+	if elapsed := time.Since(grantedAt); elapsed < leaseResolution {
+		t.Errorf("an epoch without a seal began %v after the election, expected at least %v", elapsed, leaseResolution)
+	}
+}
+
+// stallingConn discards its writes once isStalled is set.
+type stallingConn struct {
+	net.Conn
+	isStalled *atomic.Bool
+}
+
+func (c stallingConn) Write(data []byte) (int, error) {
+	if c.isStalled.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// The swap waits for a second endpoint, which connects only after the start. The node cannot tell that start from a rollback.
+func TestSwapInFlightAcrossAStartOfAnExternalEtcdConflicts(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	var isStalled atomic.Bool
+	restarted := make(chan struct{})
+	options := etcd.NewOptions(t, newMember("late"))
+	dial := options.Dial
+	options.Endpoints = []string{etcd.Endpoints[0], "https://127.0.0.1:1"}
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address != "127.0.0.1:1" {
+			connection, err := dial(ctx, address)
+			return stallingConn{connection, &isStalled}, err
+		}
+		select {
+		case <-restarted:
+			return dial(ctx, strings.TrimPrefix(etcd.Endpoints[0], "https://"))
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	client := metadatatest.StartClient(t, options)
+	swapUnsealed := func(record metadata.StreamRecord) bool {
+		record.IsUnsealed = true
+		_, isSwapped, _ := client.SwapStream(t.Context(), record) // A timeout assigns no number.
+		return isSwapped
+	}
+	for !swapUnsealed(getRecord(t, client, "other")) { // Outlasts the wait after the election.
+	}
+	record, outcome := getRecord(t, client, "s"), make(chan bool, 1)
+	isStalled.Store(true)
+	go func() { outcome <- swapUnsealed(record) }()
+	copyVolume(t, etcd)
+	deleteEmbeddedFloor(t, etcd)
+	close(restarted)
+	if <-outcome {
+		t.Error("the swap was applied under the minimum number from before the start")
 	}
 }
 

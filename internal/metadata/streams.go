@@ -120,7 +120,7 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outbo
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
 	if record.IsUnsealed {
-		if err := c.etcd.DetectColdStart(ctx); err != nil {
+		if err := c.etcd.WaitUntilStartIsDetectable(ctx); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
 		conditions = append(conditions, store.CompareColdStartMinimum(record.ColdStartMinimum))

@@ -37,6 +37,9 @@ func newBatcher(client *Conn, mode AccessMode, role cluster.Role) *Batcher {
 		limits.MaxInFlightCount = maxDirectoryBatchesInFlight
 	}
 	return &Batcher{mode, batching.NewQueue(limits, func(ctx context.Context, requests [][]clientv3.Op) ([]TransactionResult, error) {
+		if mode == WriteAccess {
+			ctx = context.WithValue(ctx, coldStartCheckKey{}, client)
+		}
 		remaining, err := client.CommitVerified(ctx, mode, slices.Concat(requests...)...)
 		if err != nil {
 			return nil, err

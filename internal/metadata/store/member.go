@@ -41,7 +41,14 @@ func (c *connection) listDialOptions(dial func(context.Context, string) (net.Con
 			MinConnectTimeout: RequestTimeout / 2,
 		}),
 		grpc.WithIdleTimeout(0),
+		grpc.WithPerRPCCredentials(coldStartCheck{c}),
 	}
+}
+
+func (c *connection) hasAnswered() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.answeringSince.IsZero()
 }
 
 // recordAnswer returns answeringSince.

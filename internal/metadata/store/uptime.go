@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/semaphore"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // An external etcd does not raise ColdStartKey at its start, so the nodes do. They detect a start by a lease that
@@ -20,6 +22,8 @@ const (
 	uptimeKey             = KeyRoot + "uptime"
 	uptimeLeaseID         = 0x6269746c61726b // "bitlark".
 	uptimeLeaseTTLSeconds = 10 * 365 * 24 * 60 * 60
+	// maxExpiryError is the widest leaseExpiry that can show an unchanged leader. etcd's rounding takes 1 s of it.
+	maxExpiryError = 2 * time.Second
 )
 
 // leaseExpiry bounds the wall clock time at which a lease expires.
@@ -34,6 +38,45 @@ type uptimeMonitor struct {
 	changeCount  atomic.Int64
 	checkedCount atomic.Int64
 	checkLock    *semaphore.Weighted
+	// detectableAt is the time from which a new leader's leaseExpiry cannot overlap the stored one.
+	detectableAt atomic.Pointer[time.Time]
+}
+
+// coldStartCheckKey marks the context of a request that must follow DetectColdStart. Its value is the *Conn.
+type coldStartCheckKey struct{}
+
+// coldStartCheck runs once gRPC has chosen the connection of a request. A check before the call would miss a
+// connection that begins while the request waits, and that may lead to an old copy of etcd.
+type coldStartCheck struct{ connection *connection }
+
+func (coldStartCheck) RequireTransportSecurity() bool { return false }
+
+func (c coldStartCheck) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	if conn, isMarked := ctx.Value(coldStartCheckKey{}).(*Conn); isMarked {
+		if !c.connection.hasAnswered() {
+			conn.uptime.changeCount.Add(1)
+		}
+		return nil, conn.DetectColdStart(context.WithValue(ctx, coldStartCheckKey{}, nil))
+	}
+	return nil, nil
+}
+
+// WaitUntilStartIsDetectable is DetectColdStart, and then waits until any later start of an external etcd raises ColdStartKey.
+// That takes a few seconds after an election.
+func (c *Conn) WaitUntilStartIsDetectable(ctx context.Context) error {
+	if err := c.DetectColdStart(ctx); err != nil {
+		return err
+	}
+	if detectableAt := c.uptime.detectableAt.Load(); detectableAt != nil && !timing.SleepFor(ctx, time.Until(*detectableAt)) {
+		return fmt.Errorf("etcd has just elected a leader: %w", ctx.Err())
+	}
+	return nil
+}
+
+// adoptStoredExpiry follows a read or a write of uptimeKey.
+func (m *uptimeMonitor) adoptStoredExpiry(stored leaseExpiry) {
+	remaining := time.Until(stored.Latest) + maxExpiryError - uptimeLeaseTTLSeconds*time.Second
+	m.detectableAt.Store(new(time.Now().Add(remaining)))
 }
 
 // DetectColdStart raises ColdStartKey if an external etcd has had a new leader since the last raise. It makes no request
@@ -66,13 +109,25 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 	stored, storedErr := DecodeRead[leaseExpiry](keys[uptimeKey])
 	minNumber, minNumberErr := DecodeRead[uint64](keys[ColdStartKey])
 	current, err := c.measureUptimeLease(ctx)
-	// An expiry that has moved back shows a wrong clock, whose stored value would hide a later start.
-	if err = errors.Join(storedErr, minNumberErr, err); err != nil || (current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest)) {
+	if err = errors.Join(storedErr, minNumberErr, err); err != nil {
 		return err
 	}
+	// An expiry that has moved back shows a wrong clock, whose stored value would hide a later start.
+	if current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest) && current.Latest.Sub(current.Earliest) <= maxExpiryError {
+		c.uptime.adoptStoredExpiry(stored)
+		return nil
+	}
 	// If the condition fails, another node has raised the minimum number since the read.
-	_, err = c.CommitAtPosition(ctx, WriteAccess, clientv3.OpTxn(keys.CompareUnchanged(),
-		[]clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current)), buildColdStartWrite(minNumber, time.Now())}, nil))
+	result, err := c.CommitAtPosition(ctx, WriteAccess, clientv3.OpTxn(keys.CompareUnchanged(),
+		[]clientv3.Op{clientv3.OpPut(uptimeKey, EncodeValue(current)), buildColdStartWrite(minNumber, time.Now()), clientv3.OpGet(uptimeKey)},
+		[]clientv3.Op{clientv3.OpGet(uptimeKey)}))
+	if err != nil {
+		return err
+	}
+	responses := result.Responses[0].GetResponseTxn().Responses
+	if stored, err = DecodeRead[leaseExpiry](responses[len(responses)-1]); err == nil {
+		c.uptime.adoptStoredExpiry(stored)
+	}
 	return err
 }
 
