@@ -7,9 +7,9 @@
 //
 // # Leases
 //
-// The access [Policy] of a stream is its latest takedown and whether it is private, by a setting or by an admin call. A server may have missed a
-// change of that policy, so a successful response of [ClassViewer] needs a [Lease]: a statement that the server's
-// policy included every change that had been confirmed at Lease.IssuedAt. It lasts [LeaseDuration]. It has three sources:
+// The access [Policy] of a stream is its latest takedown and whether it is private, by a setting or by an admin call.
+// A server may have missed a change of that policy, so a successful response of [ClassViewer] needs a [Lease]: a statement that the
+// server's policy included every change that had been confirmed at Lease.IssuedAt. It lasts [LeaseDuration]. It has three sources:
 //
 //   - etcd, for all streams. The server reads the version of the policy, and renews once it has applied that version.
 //   - A majority of the stream's metadata.LeaseGroup, for a holder of the stream. Each answer has the member's policy.

@@ -23,7 +23,8 @@ type responseGate struct {
 // decideResponse returns nil if the handler's response, which has status, may be sent.
 func (g *responseGate) decideResponse(status int) error {
 	if !g.isDecided && status < http.StatusMultipleChoices {
-		if g.refusal = g.guard.authorizeResponse(g.request, g.stream, g.takedownEpoch, g.receivedAt); g.refusal != nil {
+		g.refusal = g.guard.authorizeResponse(g.request, g.stream, g.takedownEpoch, g.receivedAt)
+		if g.refusal != nil {
 			clear(g.writer.Header())
 			g.guard.writeRefusal(g.writer, g.request, g.refusal)
 		}

@@ -53,7 +53,8 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 // MayContinueResponse reports whether a server may add bytes to a response that has begun. signed is the signature of its request.
 func (g *Guard) MayContinueResponse(stream, signed string) bool {
 	lease := g.Leases.GetLease(stream)
-	return lease.IsValid() && (!lease.Policy.NeedsSignature() || signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
+	return lease.IsValid() && (!lease.Policy.NeedsSignature() ||
+		signature.VerifySignature(g.Policies.GetSecrets(), stream, signed, time.Now()) == nil)
 }
 
 // CheckHeldRequest refuses a request that has waited since receivedAt, if stream has become private meanwhile. A signature

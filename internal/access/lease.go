@@ -88,7 +88,8 @@ func (l *Leases) recordRenewal(sentAt time.Time, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if sentAt.After(*l.renewedAt.Load()) {
-		if l.renewalErr.Store(&err); err == nil {
+		l.renewalErr.Store(&err)
+		if err == nil {
 			l.renewedAt.Store(&sentAt)
 		}
 	}
@@ -141,7 +142,8 @@ func (l *Leases) GetLease(stream string) Lease {
 		l.mu.RLock()
 		stored := l.byStream[stream]
 		l.mu.RUnlock()
-		if stored.issuedAt = l.suspensions.GetHistory().BackdateTime(stored.issuedAt); stored.issuedAt.After(newest.issuedAt) {
+		stored.issuedAt = l.suspensions.GetHistory().BackdateTime(stored.issuedAt)
+		if stored.issuedAt.After(newest.issuedAt) {
 			newest = stored
 		}
 	}

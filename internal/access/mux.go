@@ -97,7 +97,8 @@ func requireAdmin(options Options, next http.Handler) http.HandlerFunc {
 		case isAdminToken(token), isReadToken(token) && (request.Method == http.MethodGet || request.Method == http.MethodHead):
 			next.ServeHTTP(writer, api.AttachCommand(request))
 		case isReadToken(token):
-			api.WriteError(writer, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "the read token does not allow %s, which needs the admin token", request.Method))
+			api.WriteError(writer, api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized,
+				"the read token does not allow %s, which needs the admin token", request.Method))
 		default:
 			api.WriteError(writer, api.NewProblem(http.StatusUnauthorized, api.ProblemUnauthorized, "the admin token is missing or invalid"))
 		}

@@ -56,7 +56,8 @@ func EncodePolicy(policy Policy) *accesspb.Policy {
 	}
 	return &accesspb.Policy{
 		TakedownEpoch: policy.TakedownEpoch, TakenDownThrough: policy.TakenDownThrough,
-		IsPrivate: policy.IsPrivate, AccessVersion: uint64(policy.Access), SealedSecrets: policy.SealedSecrets, SecretsVersion: policy.SecretsVersion,
+		IsPrivate: policy.IsPrivate, AccessVersion: uint64(policy.Access), SealedSecrets: policy.SealedSecrets,
+		SecretsVersion: policy.SecretsVersion,
 	}
 }
 
@@ -64,6 +65,7 @@ func EncodePolicy(policy Policy) *accesspb.Policy {
 func DecodePolicy(encoded *accesspb.Policy) Policy {
 	return Policy{
 		TakedownEpoch: encoded.GetTakedownEpoch(), TakenDownThrough: encoded.GetTakenDownThrough(),
-		IsPrivate: encoded.GetIsPrivate(), Access: cluster.AccessVersion(encoded.GetAccessVersion()), SealedSecrets: encoded.GetSealedSecrets(), SecretsVersion: encoded.GetSecretsVersion(),
+		IsPrivate: encoded.GetIsPrivate(), Access: cluster.AccessVersion(encoded.GetAccessVersion()),
+		SealedSecrets: encoded.GetSealedSecrets(), SecretsVersion: encoded.GetSecretsVersion(),
 	}
 }

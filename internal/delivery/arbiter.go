@@ -43,7 +43,8 @@ func (a *arbiter) newViewerID(roster *cluster.Roster, self *cluster.Member) uint
 	index := sort.Search(len(servers), func(index int) bool { return servers[index].ID >= self.ID })
 	free := (uint64(self.BootID) + a.issuedCount.Add(1)) * sequenceMultiplier
 	const lowBitCount = indexShift - 1
-	return free>>lowBitCount<<44 | xxh3.HashString(self.Region)&regionMask | uint64(index)<<indexShift&indexMask | free&(1<<lowBitCount-1)<<1 | 1
+	return free>>lowBitCount<<44 | xxh3.HashString(self.Region)&regionMask |
+		uint64(index)<<indexShift&indexMask | free&(1<<lowBitCount-1)<<1 | 1
 }
 
 // selectArbiters depends on nothing but the roster and the ID, which all tokens of a viewer share.
@@ -54,7 +55,8 @@ func selectArbiters(roster *cluster.Roster, viewerID uint64) []cluster.Member {
 	home := slices.MinFunc(roster.ListRegions(), func(left, right string) int {
 		return cmp.Compare((xxh3.HashString(left)^viewerID)&regionMask, (xxh3.HashString(right)^viewerID)&regionMask)
 	})
-	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...), token.Claims{ViewerID: viewerID & indexMask >> indexShift << 1}, arbiterCount)
+	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...),
+		token.Claims{ViewerID: viewerID & indexMask >> indexShift << 1}, arbiterCount)
 }
 
 // rankedSlot names a slot. rank is when its server last became the viewer's, by that server's wall clock. All
@@ -87,7 +89,8 @@ type slotRecord struct {
 func (a *arbiter) storeRecord(viewerID uint64, added slotRecord) (older, newer slotRecord) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if older, newer = a.records[viewerID], added; older.server == added.server {
+	older, newer = a.records[viewerID], added
+	if older.server == added.server {
 		older = slotRecord{}
 	} else if added.isBelow(older.rankedSlot) {
 		older, newer = added, older
@@ -124,7 +127,8 @@ func (s *Service) sendRegistrations(slots ...*slot) {
 	roster, batches := s.options.Roster.GetRoster(), map[cluster.NodeID][]*deliverypb.Registration{}
 	for _, registered := range slots {
 		encoded := &deliverypb.Registration{ViewerId: registered.viewerID}
-		if registered.applyUpdate(func(registered *slot) { encoded.Rank = registered.rank }); encoded.Rank == 0 {
+		registered.applyUpdate(func(registered *slot) { encoded.Rank = registered.rank })
+		if encoded.Rank == 0 {
 			continue
 		}
 		for _, member := range selectArbiters(roster, registered.viewerID) {
@@ -137,7 +141,9 @@ func (s *Service) sendRegistrations(slots ...*slot) {
 			continue
 		}
 		for chunk := range slices.Chunk(batch, maxRegistrationCount) {
-			s.sendMessage(server, &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_Registrations{Registrations: &deliverypb.Registrations{Slots: chunk}}})
+			s.sendMessage(server, &deliverypb.SlotMessage{
+				Kind: &deliverypb.SlotMessage_Registrations{Registrations: &deliverypb.Registrations{Slots: chunk}},
+			})
 		}
 	}
 }
@@ -151,7 +157,9 @@ func (s *Service) recordRegistrations(server cluster.NodeID, registrations []*de
 			s.contestSlot(received.ViewerId, older.server)
 		default:
 			competitor := &deliverypb.Competitor{Server: string(older.server)}
-			s.sendMessage(newer.server, &deliverypb.SlotMessage{ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Competitor{Competitor: competitor}})
+			s.sendMessage(newer.server, &deliverypb.SlotMessage{
+				ViewerId: received.ViewerId, Kind: &deliverypb.SlotMessage_Competitor{Competitor: competitor},
+			})
 		}
 	}
 }
@@ -170,7 +178,9 @@ func (s *Service) getRank(viewerID uint64) (rank uint64) {
 func (s *Service) contestSlot(viewerID uint64, competitor cluster.NodeID) bool {
 	rank := s.getRank(viewerID)
 	if rank != 0 {
-		s.sendMessage(competitor, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Contest{Contest: &deliverypb.Contest{Rank: rank}}})
+		s.sendMessage(competitor, &deliverypb.SlotMessage{
+			ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Contest{Contest: &deliverypb.Contest{Rank: rank}},
+		})
 	}
 	return rank != 0
 }

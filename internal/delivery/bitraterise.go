@@ -18,7 +18,8 @@ func (a *audience) computeRequiredBitrate() int64 {
 	for _, recent := range slices.Backward(a.replica.GetSnapshot().Segments) {
 		bits += 8 * float64(len(recent.Body))
 		burstBps = max(burstBps, bits/(duration+maxBurstTime).Seconds())
-		if duration += recent.Duration; largest == nil || len(recent.Body) > len(largest.Body) {
+		duration += recent.Duration
+		if largest == nil || len(recent.Body) > len(largest.Body) {
 			largest = recent
 		}
 	}

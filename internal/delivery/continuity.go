@@ -41,7 +41,8 @@ func skipGaps(snapshot *replica.Snapshot, after uint64, isFirst bool) (*replica.
 // the loss at the end of a short segment only in that rendition. A slot that has not sent the last segment assumes a loss.
 func (p *poll) isDiscontinuous(next *segment.Info) bool {
 	hasSwitched := p.after > 0 && p.afterRendition != "" && p.afterRendition != next.GetRenditionName()
-	return next.Discontinuity || next.FollowsGap || hasSwitched && (p.progress.shortNumber >= p.after || p.progress.firstNumber == 0 || p.progress.firstNumber > p.after)
+	return next.Discontinuity || next.FollowsGap ||
+		hasSwitched && (p.progress.shortNumber >= p.after || p.progress.firstNumber == 0 || p.progress.firstNumber > p.after)
 }
 
 func (p *poll) recordFirstNumber(sent *segment.Info) {

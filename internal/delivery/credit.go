@@ -16,7 +16,8 @@ import (
 func (p *poll) newCreditProblem(withheld *segment.Segment) *api.Problem {
 	p.service.metrics.refusals.WithLabelValues("repeat_limit").Inc()
 	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-		"the token has no credit for segment %d of stream %s after its repeats and switches", withheld.Number, p.Stream).WithRetryAfter(timeouts.ResumeAllowance)
+		"the token has no credit for segment %d of stream %s after its repeats and switches",
+		withheld.Number, p.Stream).WithRetryAfter(timeouts.ResumeAllowance)
 }
 
 // maxCanceledRequestCount requests of a slot may be canceled ones, whose end reaches this server after their successor.

@@ -268,5 +268,6 @@ func (p *poll) deferResponse(writer http.ResponseWriter, holdDeadline time.Time)
 // canWaitForGrant reports whether the next segment will be an ordinary live
 // body. The concurrent requests of a replayed token would not use their grants.
 func (p *poll) canWaitForGrant() bool {
-	return p.otherRequestCount == 0 && !p.hasFirstPriority() && p.progress.estimate.Time <= egress.MaxParkedTransferTime && p.GetRaidNotice().To == ""
+	return p.otherRequestCount == 0 && !p.hasFirstPriority() && p.progress.estimate.Time <= egress.MaxParkedTransferTime &&
+		p.GetRaidNotice().To == ""
 }

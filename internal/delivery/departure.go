@@ -28,7 +28,8 @@ type departure struct {
 
 // takeAbandonedTarget reports whether server is the abandoned target, and if so forgets it.
 func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool) {
-	if isAbandoned = server != "" && server == d.abandonedTarget; isAbandoned {
+	isAbandoned = server != "" && server == d.abandonedTarget
+	if isAbandoned {
 		d.abandonedTarget = ""
 	}
 	return isAbandoned

@@ -25,8 +25,9 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	if !hasReplica && s.Hops < api.MaxHops && service.isPartitioned() {
 		return causeStale
 	}
-	// A server that is cut off chooses its target without a lookup, so that is an entry server too.
-	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry && (!hasReplica || s.kind == placement.ViewerNew && service.isInReserve()) {
+	// A partitioned server chooses its target without a lookup, so that is an entry server too.
+	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry &&
+		(!hasReplica || s.kind == placement.ViewerNew && service.isInReserve()) {
 		if target := s.routeEntry(ctx); target.ID != "" {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}

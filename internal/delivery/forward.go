@@ -31,7 +31,9 @@ func (s *Session) followForward() error {
 	slots.mu.Unlock()
 	if target != "" {
 		relocated := &deliverypb.Relocated{Server: string(target)}
-		s.service.sendMessage(target, &deliverypb.SlotMessage{ViewerId: s.claims.ViewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated}})
+		s.service.sendMessage(target, &deliverypb.SlotMessage{
+			ViewerId: s.claims.ViewerID, Kind: &deliverypb.SlotMessage_Relocated{Relocated: relocated},
+		})
 	}
 	return s.redirectToSlot(target, api.RedirectReasonForward)
 }
@@ -77,7 +79,8 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 		relocated.mu.Unlock()
 	}
 	slots.endAbsence(viewerID)
-	if delete(slots.forwards, viewerID); server != "" {
+	delete(slots.forwards, viewerID)
+	if server != "" {
 		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
 	}
 	slots.mu.Unlock()

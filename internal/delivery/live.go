@@ -76,7 +76,9 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 		api.WriteError(writer, err)
 		return
 	}
-	query.Token, query.Hops, query.FollowsStale = redirect.Token, redirect.Hops, redirect.FollowsStale
+	query.Token = redirect.Token
+	query.Hops = redirect.Hops
+	query.FollowsStale = redirect.FollowsStale
 	if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
 		query.Region = s.options.Self.Region
 	}
@@ -192,7 +194,8 @@ func (s *Service) setLiveHeaders(header http.Header) {
 func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, decided *decision) error {
 	header := writer.Header()
 	transfer := egress.Transfer{
-		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHeaderDeadline(), ExpiresAt: p.choice.Deadline, RefuseAt: decided.refuseAt,
+		Class: egress.ClassLive, Deadline: p.choice.QueueDeadline, FlushAt: p.getHeaderDeadline(),
+		ExpiresAt: p.choice.Deadline, RefuseAt: decided.refuseAt,
 	}
 	if p.hasFirstPriority() {
 		transfer.Class, transfer.Deadline = egress.ClassFirst, timing.GetEarlier(transfer.Deadline, transfer.FlushAt)

@@ -38,7 +38,8 @@ func (l lostBodies) addSlot(added *slot) {
 // computeRequestKey identifies the request by its viewer, position and rendition. Without a token, joinAddress and userAgent stand
 // for the viewer, unless the address is loopback, which is that of every client behind a local proxy.
 func (p *poll) computeRequestKey(joinAddress netip.Addr, userAgent string) uint64 {
-	if joinAddress = joinAddress.Unmap(); joinAddress.IsValid() && !joinAddress.IsLoopback() {
+	joinAddress = joinAddress.Unmap()
+	if joinAddress.IsValid() && !joinAddress.IsLoopback() {
 		return xxh3.Hash(append(joinAddress.AsSlice(), p.Stream...)) ^ xxh3.HashString(userAgent+p.Rendition)
 	}
 	return p.claims.ViewerID + p.after + xxh3.HashString(p.Rendition)
@@ -80,7 +81,9 @@ func (s *Service) listNearestServers(roster *cluster.Roster, region string, near
 }
 
 func (s *Service) sendLostBodies(to cluster.NodeID, viewerIDs map[uint64]uint64) {
-	s.sendMessage(to, &deliverypb.SlotMessage{Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}}})
+	s.sendMessage(to, &deliverypb.SlotMessage{
+		Kind: &deliverypb.SlotMessage_LostBodies{LostBodies: &deliverypb.LostBodies{ViewerIds: viewerIDs}},
+	})
 }
 
 // recordLostBodies answers an empty notice with all that this server knows.
@@ -104,5 +107,6 @@ func (p *poll) refuseLostRequest() error {
 		return nil
 	}
 	p.service.ReleaseSlot(*viewer.(*token.Claims))
-	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link", p.Stream).WithRetryAfter(timeouts.SlowLinkRetryDelay)
+	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link",
+		p.Stream).WithRetryAfter(timeouts.SlowLinkRetryDelay)
 }

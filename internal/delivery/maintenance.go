@@ -57,8 +57,11 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 			} else if visited.isValid() {
 				if visited.grantedBps < declaredBps {
 					table.raiseSlot(visited, declaredBps, reservedBps, requiredBps)
-				} else if visited.grantedBps = declaredBps; visited.bitrateBps < reservedBps || visited.bitrateBps > reservedBps && !visited.kept.isActive(now) {
-					table.resizeSlot(visited, meanBps, reservedBps)
+				} else {
+					visited.grantedBps = declaredBps
+					if visited.bitrateBps < reservedBps || visited.bitrateBps > reservedBps && !visited.kept.isActive(now) {
+						table.resizeSlot(visited, meanBps, reservedBps)
+					}
 				}
 				demand.addSlot(visited, declaredBps, requiredBps)
 			}
@@ -97,7 +100,8 @@ func (t *slotTable) resizeSlot(resized *slot, meanBps, reservedBps int64) {
 func (t *slotTable) removeIfExpired(now time.Time, candidate *slot) bool {
 	if replacement := candidate.pendingSwitch.replacement; replacement != nil {
 		var hasRequests bool
-		if replacement.applyUpdate(func(pending *slot) { hasRequests = pending.lease.HasRequests() }); hasRequests {
+		replacement.applyUpdate(func(pending *slot) { hasRequests = pending.lease.HasRequests() })
+		if hasRequests {
 			return false
 		}
 		t.cancelSwitch(candidate)

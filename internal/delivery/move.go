@@ -106,7 +106,8 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 		SessionRequest: SessionRequest{Stream: stream, Rendition: selector, Hops: 1}, service: s, receivedAt: time.Now(),
 		claims: token.Claims{ViewerID: viewerID, Stream: stream}, kind: placement.ViewerMoving, isReservation: true,
 	}
-	if session.address, _ = netip.AddrFromSlice(reserve.Address); reserve.Urgent {
+	session.address, _ = netip.AddrFromSlice(reserve.Address)
+	if reserve.Urgent {
 		session.kind = placement.ViewerDisplaced
 	}
 	if reserve.WatchedNanoseconds > 0 {

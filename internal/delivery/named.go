@@ -39,20 +39,27 @@ func (s *Session) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 // that the slot has received too often is a window fetch. After egress.ErrLinkBusy nothing has been
 // sent; after another error the caller must not write.
 func (s *Session) WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error {
-	return s.writeNamedBody(ctx, writer, requested, true, func(served *slot) bool { return served.history.ClaimSegment(time.Now(), requested.Number) })
+	return s.writeNamedBody(ctx, writer, requested, true, func(served *slot) bool {
+		return served.history.ClaimSegment(time.Now(), requested.Number)
+	})
 }
 
 // writeNamedBody calls claim with the lock of the slot, which reports whether the slot has the credit for requested.
-func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment, endsSegment bool, claim func(*slot) bool) error {
+func (s *Session) writeNamedBody(
+	ctx context.Context, writer http.ResponseWriter, requested *segment.Segment, endsSegment bool, claim func(*slot) bool,
+) error {
 	transfer := egress.Transfer{Class: egress.ClassWindow}
 	var reservedBps int64
 	s.slot.applyUpdate(func(served *slot) {
 		isFirst := served.history.GetHighestNumber() == 0
-		if reservedBps = served.bitrateBps; served.isValid() && claim(served) {
-			if transfer.Class = egress.ClassLive; isFirst {
+		reservedBps = served.bitrateBps
+		if served.isValid() && claim(served) {
+			transfer.Class = egress.ClassLive
+			if isFirst {
 				transfer.Class = egress.ClassFirst
 			}
-			if s.grantedBytes, served.grantedBytes = served.grantedBytes, 0; len(requested.Body) > served.getMaxLiveBytes() {
+			s.grantedBytes, served.grantedBytes = served.grantedBytes, 0
+			if len(requested.Body) > served.getMaxLiveBytes() {
 				transfer.Class, s.grantedBytes = egress.ClassCatchUp, 0
 			}
 		}
@@ -83,7 +90,8 @@ func (s *Session) writeNamedBody(ctx context.Context, writer http.ResponseWriter
 func (s *Session) waitForCapacity(ctx context.Context, size int, rateBps int64, limit time.Time) bool {
 	now := time.Now()
 	s.slot.applyUpdate(func(served *slot) {
-		if limit = timing.GetEarlier(limit, served.allowance.GetReadyTime()); !now.Before(limit) {
+		limit = timing.GetEarlier(limit, served.allowance.GetReadyTime())
+		if !now.Before(limit) {
 			served.allowance.ChargeBody(now, size, rateBps)
 		}
 	})
@@ -97,7 +105,9 @@ func (s *Session) waitForCapacity(ctx context.Context, size int, rateBps int64, 
 }
 
 // sendSegment counts a delivery only if endsSegment, which is false for a part before the last.
-func (s *Session) sendSegment(ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, endsSegment bool, transfer egress.Transfer) error {
+func (s *Session) sendSegment(
+	ctx context.Context, writer http.ResponseWriter, sent *segment.Segment, endsSegment bool, transfer egress.Transfer,
+) error {
 	header := writer.Header()
 	api.SetSegmentHeaders(header, sent.Info)
 	header[api.HeaderServer], transfer.GrantedBytes = s.service.serverValue, s.grantedBytes

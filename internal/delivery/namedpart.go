@@ -53,7 +53,8 @@ func (s *Session) FetchPart(ctx context.Context, number uint64, index int) (*seg
 			return nil, ctx.Err()
 		} else if err != nil {
 			return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
-				"server %s has not received part %d of segment %d of stream %s", s.service.options.Self.ID, index, number, s.Stream).WithRetryAfter(time.Second)
+				"server %s has not received part %d of segment %d of stream %s",
+				s.service.options.Self.ID, index, number, s.Stream).WithRetryAfter(time.Second)
 		}
 	}
 	whole, err := s.FetchSegment(ctx, number)
@@ -67,7 +68,9 @@ func (s *Session) FetchPart(ctx context.Context, number uint64, index int) (*seg
 	for _, earlier := range whole.Parts[:index] {
 		offset += earlier.Size
 	}
-	return &segment.Part{PartInfo: whole.Parts[index], Segment: whole.Info, SavedAt: whole.SavedAt, Body: whole.Body[offset:][:whole.Parts[index].Size]}, nil
+	return &segment.Part{
+		PartInfo: whole.Parts[index], Segment: whole.Info, SavedAt: whole.SavedAt, Body: whole.Body[offset:][:whole.Parts[index].Size],
+	}, nil
 }
 
 // WritePart is WriteSegment for a result of FetchPart.
@@ -75,7 +78,9 @@ func (s *Session) WritePart(ctx context.Context, writer http.ResponseWriter, req
 	body := &segment.Segment{Info: requested.Segment, SavedAt: requested.SavedAt, Body: requested.Body}
 	body.Digest, body.Duration = requested.Digest, requested.Duration
 	writer.Header()[api.HeaderPart] = []string{strconv.Itoa(requested.Index)}
-	return s.writeNamedBody(ctx, writer, body, requested.IsLast, func(served *slot) bool { return served.claimPart(time.Now(), body.Number, requested.Index) })
+	return s.writeNamedBody(ctx, writer, body, requested.IsLast, func(served *slot) bool {
+		return served.claimPart(time.Now(), body.Number, requested.Index)
+	})
 }
 
 // PlaylistPosition is what a blocking reload waits for.

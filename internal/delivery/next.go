@@ -60,7 +60,8 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	}
 }
 
-// extrapolateEstimate returns the estimate for a body of size bytes. limited differs from it if only much smaller bodies suggest a slower link.
+// extrapolateEstimate returns the estimate for a body of size bytes. limited differs from it if only much smaller bodies suggest a
+// slower link.
 func (p *poll) extrapolateEstimate(size int, bitrateBps int64) (unlimited, limited selection.Estimate) {
 	unlimited, limited = p.progress.estimate, p.progress.estimate.LimitExtrapolation(size, bitrateBps)
 	if p.after > 0 && p.after == p.progress.history.GetHighestNumber() { // The measured body was complete.

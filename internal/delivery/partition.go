@@ -6,7 +6,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 )
 
-// partition is the part of the cluster that is cut off with this server, as far as this server can tell.
+// partition is the part of the cluster that is isolated together with this server, as far as this server can tell.
 // journal/raids-in-a-partition.md has the measurements.
 type partition uint8
 
@@ -17,7 +17,7 @@ const (
 )
 
 // detectPartition trusts a silence only if other servers are silent too, since the directory nodes may have failed.
-// A shortage of CPU time causes every sign of a partition.
+// CPU saturation causes every sign of a partition.
 func (s *Service) detectPartition() partition {
 	switch contact, hub := s.options.Router.GetContact(), s.options.Hub; {
 	case s.options.IsSaturated():
@@ -35,7 +35,8 @@ func (s *Service) isPartitioned() bool { return s.detectPartition() != partition
 func (s *Service) updatePartition() {
 	detected := s.detectPartition()
 	if detected != partitionNone && !s.wasPartitioned {
-		s.options.Logger.Warn("the server is cut off, and sends viewers without a recent proof to their standbys", "with_region", detected == partitionRegion)
+		s.options.Logger.Warn("the server is cut off, and sends viewers without a recent proof to their standbys",
+			"with_region", detected == partitionRegion)
 		s.options.Hub.WakeRequests()
 	}
 	s.wasPartitioned = detected != partitionNone
@@ -46,14 +47,16 @@ func (s *Service) updatePartition() {
 func (s *Session) selectStandby(isRemote bool) cluster.Member {
 	options := &s.service.options
 	audience := s.service.DescribeAudience(s.resolveKey(), options.Self.ID)
-	if audience.Shares = options.Router.GetStandbyShares(); s.kind == placement.ViewerNew {
+	audience.Shares = options.Router.GetStandbyShares()
+	if s.kind == placement.ViewerNew {
 		audience.GroupCount = 0 // The groups are sized for the admitted viewers, and a raid may be much larger.
 	}
 	nearCount, farCount := 1, 0
 	if isRemote {
 		nearCount, farCount = 0, 1
 	}
-	for _, standby := range audience.SelectStandbys(options.Roster.GetRoster(), options.Self.Region, audience.GetGroup(s.claims.ViewerID), nearCount, farCount) {
+	for _, standby := range audience.SelectStandbys(options.Roster.GetRoster(), options.Self.Region,
+		audience.GetGroup(s.claims.ViewerID), nearCount, farCount) {
 		return standby
 	}
 	return cluster.Member{}

@@ -61,7 +61,8 @@ func (p *poll) chooseParts(proven provenSnapshot) bool {
 	start, availableBytes := bytePosition{p.after + 1, p.parts.offset}, 0
 	if whole := findSegment(proven.Snapshot, start.number); whole != nil {
 		// Without an offset, or near its deadline, the segment is an ordinary body.
-		if availableBytes = len(whole.Body) - start.offset; start.offset == 0 || availableBytes < 0 || availableBytes > p.getMaxLiveBytes() ||
+		availableBytes = len(whole.Body) - start.offset
+		if start.offset == 0 || availableBytes < 0 || availableBytes > p.getMaxLiveBytes() ||
 			time.Since(whole.SavedAt)+p.progress.estimate.PredictTransferTime(availableBytes) > timeouts.OwedAge-timeouts.PathAllowance {
 			return false
 		}
@@ -72,7 +73,8 @@ func (p *poll) chooseParts(proven provenSnapshot) bool {
 	}
 	p.slot.applyUpdate(func(served *slot) {
 		isContinuation := start.continuesAfter(served.streamedUntil)
-		if p.streamed.isRefused = !served.isValid() || !isContinuation && !served.history.ClaimSegment(time.Now(), start.number); !p.streamed.isRefused {
+		p.streamed.isRefused = !served.isValid() || !isContinuation && !served.history.ClaimSegment(time.Now(), start.number)
+		if !p.streamed.isRefused {
 			served.streamedUntil, served.replayedUntil = bytePosition{}, time.Time{}
 			p.streamed = streamedBody{bytePosition: start, writtenAt: p.receivedAt}
 		}
@@ -96,7 +98,9 @@ func (p *poll) getHeaderDeadline() time.Time {
 
 // waitForCapacityUntil is waitForCapacity for a viewer that must hear from this server by responseDeadline. isLate is true if
 // neither spare capacity nor the viewer's reserved rate has covered size bytes by then.
-func (p *poll) waitForCapacityUntil(ctx context.Context, size int, rateBps int64, limit, responseDeadline time.Time) (maySend, isLate bool) {
+func (p *poll) waitForCapacityUntil(
+	ctx context.Context, size int, rateBps int64, limit, responseDeadline time.Time,
+) (maySend, isLate bool) {
 	var readyAt time.Time
 	p.slot.applyUpdate(func(served *slot) { readyAt = served.allowance.GetReadyTime() })
 	if !p.parts.mayEndEarly || !timing.GetEarlier(readyAt, limit).After(timing.GetLater(responseDeadline, time.Now())) {
@@ -155,7 +159,8 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 		if body.hasBegun {
 			responseDeadline = body.writtenAt.Add(timeouts.PartHoldTime)
 		}
-		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps, time.Now().Add(timeouts.HoldTime), responseDeadline); isLate {
+		if maySend, isLate := p.waitForCapacityUntil(ctx, len(pending), snapshot.Location.BitrateBps,
+			time.Now().Add(timeouts.HoldTime), responseDeadline); isLate {
 			return p.endEarly(writer)
 		} else if !maySend {
 			p.grantedBytes = 0
@@ -243,7 +248,8 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 }
 
 func (p *poll) setStreamedHeaders(header http.Header, info segment.Info, isWhole bool) {
-	if api.SetSegmentHeaders(header, info); !isWhole {
+	api.SetSegmentHeaders(header, info)
+	if !isWhole {
 		delete(header, api.HeaderDigest)
 		header["Trailer"] = []string{api.HeaderDigest}
 	}

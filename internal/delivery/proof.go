@@ -52,7 +52,8 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		}
 		now := time.Now()
 		releaseAt := proven.currentAt.Add(s.getReleaseAge(now.Sub(proven.currentAt)))
-		if proven.expiresAt = releaseAt; isFirstBody {
+		proven.expiresAt = releaseAt
+		if isFirstBody {
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
 		}
 		changed := s.checkNewestSegment(proven, isFirstBody)
@@ -72,7 +73,8 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 		}
 		deadline := s.getReplicaDeadline()
 		// After a suspension, the wait for the renewed proof may use the time of the lookup.
-		renewalDeadline := timing.GetEarlier(s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime), deadline.Add(timeouts.PathAllowance))
+		renewalDeadline := timing.GetEarlier(s.service.options.Hub.GetResumeTime().Add(timeouts.ProofRenewalTime),
+			deadline.Add(timeouts.PathAllowance))
 		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
 		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() || s.service.isPartitioned() {
@@ -110,7 +112,8 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 		if !proven.currentAt.Before(since) || proven.currentAt.IsZero() && s.receivedAt.Sub(since) >= timeouts.MaxFirstProofAge {
 			return nil
 		}
-		if s.requiredNumber, changed = s.audience.replica.QueryNewestNumber(since); changed != nil {
+		s.requiredNumber, changed = s.audience.replica.QueryNewestNumber(since)
+		if changed != nil {
 			return changed
 		}
 	}
@@ -144,7 +147,7 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, de
 }
 
 // getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A server
-// that is cut off waits for no proof. An isolated region that cannot be sure of that, as beside a single other one,
+// that is partitioned waits for no proof. An isolated region that cannot be sure of that, as beside a single other one,
 // spreads its viewers evenly from MinEvacuationAge to MaxProofAge.
 func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
 	if s.service.isPartitioned() {

@@ -75,7 +75,8 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 	case api.QueryToken:
 		q.Token = value
 	case api.QueryRendition:
-		if q.Rendition = value; value != "" && segment.ValidateRenditionName(value) != nil {
+		q.Rendition = value
+		if value != "" && segment.ValidateRenditionName(value) != nil {
 			return api.NewInvalidRequest("%v", segment.ValidateRenditionName(value))
 		}
 	case api.QueryAfterRendition:
@@ -95,7 +96,8 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 	case api.QueryMaxStale:
 		q.maxStale, err = parseMaxStale(value)
 	case api.QueryParts:
-		if q.parts.isEnabled = value == "1"; value != "0" && value != "1" {
+		q.parts.isEnabled = value == "1"
+		if value != "0" && value != "1" {
 			return api.NewInvalidRequest("%s is %.32q, expected 0 or 1", name, value)
 		}
 	case api.QueryOffset:
@@ -103,7 +105,8 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		offset, err = parseCount(name, value, 31)
 		q.parts.offset, q.parts.mayEndEarly = int(offset), true
 	case api.QueryRegion:
-		if q.Region = value; len(value) > api.MaxNameLength {
+		q.Region = value
+		if len(value) > api.MaxNameLength {
 			return api.NewInvalidRequest("region has %d bytes, expected at most %d", len(value), api.MaxNameLength)
 		}
 	case api.QuerySignature:

@@ -77,7 +77,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	isSaturated := service.options.IsSaturated()
 	// A resume that has waited here has no time for the same wait elsewhere.
 	hasTime := ctx.Err() == nil && !s.hasSpentLookupTime && (!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2)
-	// A second stale replica indicates a cause that all share. So does a shortage, which handshakes would prolong.
+	// A second stale replica indicates a cause that all servers share. So does CPU saturation, which handshakes would prolong.
 	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.FollowsStale && !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
 	// It also knows whether a stream without a replica here is offline.
@@ -103,7 +103,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	}
 	refusal := s.newRefusal(reason)
 	// After no-capacity a viewer stays here, so only a directory node's answer justifies it. A saturated server may
-	// have missed that answer, and the viewer's handshake elsewhere would prolong a common shortage.
+	// have missed that answer, and the viewer's handshake elsewhere would prolong a common CPU saturation.
 	if mayRedirect && err != nil && !isSaturated && refusal.Type == api.ProblemNoCapacity && !errors.Is(err, placement.ErrStreamUnconfirmed) {
 		refusal = api.NewProblem(refusal.Status, api.ProblemUnavailable, "%s, and no directory node has answered its lookup", refusal.Detail)
 	}
@@ -128,7 +128,9 @@ func (s *Session) confirmOffline(ctx context.Context, request placement.RouteReq
 }
 
 func (s *Session) newRouteRequest() placement.RouteRequest {
-	request := placement.RouteRequest{Stream: string(s.resolveKey()), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.Policy.NeedsPredecessors}
+	request := placement.RouteRequest{
+		Stream: string(s.resolveKey()), Region: s.getRegion(), Kind: s.kind, IsPlayer: s.Policy.NeedsPredecessors,
+	}
 	if request.Kind != placement.ViewerNew {
 		request.ViewerID = s.claims.ViewerID
 	}
@@ -136,7 +138,9 @@ func (s *Session) newRouteRequest() placement.RouteRequest {
 }
 
 // routeViewer returns the zero Member if the Router refuses, fails or names this server.
-func (s *Service) routeViewer(ctx context.Context, request placement.RouteRequest, timeout time.Duration) (target cluster.Member, retryAfter time.Duration, err error) {
+func (s *Service) routeViewer(
+	ctx context.Context, request placement.RouteRequest, timeout time.Duration,
+) (target cluster.Member, retryAfter time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	target, retryAfter, err = s.options.Router.RouteViewer(ctx, request)

@@ -50,7 +50,9 @@ func (s *Session) GetAdmissionTime() time.Time { return s.slot.createdAt }
 // BlockReload calls respond once the viewer's slot has awaited or cannot get it, or its proof is overdue, and at the latest at deadline
 // or after timeouts.HoldTime. It has the preconditions of httpserver.SuspendRequest. It also waits for the egress grant
 // of the viewer's next whole segment, so a stream's playlists leave at the link's pace.
-func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, claims token.Claims, awaited PlaylistPosition, deadline time.Time, respond ReloadHandler) {
+func (s *Service) BlockReload(
+	ctx context.Context, writer http.ResponseWriter, claims token.Claims, awaited PlaylistPosition, deadline time.Time, respond ReloadHandler,
+) {
 	blocked := s.slots.getSlot(claims.ViewerID)
 	var source *replica.Replica
 	var isMoveReady bool
@@ -65,7 +67,9 @@ func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, c
 	}
 	s.ExtendSlot(claims, timeouts.SlotLease)
 	deadline = timing.GetEarlier(deadline, time.Now().Add(timeouts.HoldTime))
-	reload := &blockedReload{scheduler: s.options.Scheduler, slot: blocked, source: source, awaited: awaited, deadline: deadline, respond: respond}
+	reload := &blockedReload{
+		scheduler: s.options.Scheduler, slot: blocked, source: source, awaited: awaited, deadline: deadline, respond: respond,
+	}
 	reload.ContinueRequest(ctx, writer)
 }
 
@@ -73,18 +77,22 @@ func (s *Service) BlockReload(ctx context.Context, writer http.ResponseWriter, c
 func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.ResponseWriter) {
 	grantedBytes, source := r.scheduler.FinishWait(&r.waiter), r.source
 	snapshot := source.GetSnapshot()
-	wait := egress.Wait{Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge))}
+	wait := egress.Wait{
+		Changed: snapshot.Changed, Deadline: timing.GetEarlier(r.deadline, source.GetCurrentAt().Add(timeouts.MinEvacuationAge)),
+	}
 	if r.awaited.PartCount > 0 {
 		wait.Changed = snapshot.PartsChanged
 	}
 	newest := snapshot.GetNewest()
 	isOutdated := ctx.Err() != nil
-	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 || !hasRendition(source, r.awaited.Rendition) ||
+	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 ||
+		!hasRendition(source, r.awaited.Rendition) ||
 		r.awaited.IsListed(snapshot) || r.awaited.MediaSequence > newest.GetMediaSequence()+MaxReloadLead
 	r.slot.applyUpdate(func(blocked *slot) {
 		isOutdated = isOutdated || blocked.isRemoved
 		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)
-		if !isDone && blocked.awaitedNumber <= newest.Number && r.awaited.PartCount == 0 && r.awaited.MediaSequence == newest.GetMediaSequence()+1 {
+		if !isDone && blocked.awaitedNumber <= newest.Number && r.awaited.PartCount == 0 &&
+			r.awaited.MediaSequence == newest.GetMediaSequence()+1 {
 			blocked.awaitedNumber, r.needsGrant = newest.Number+1, true
 		}
 		wait.NeedsGrant, wait.GrantFrom, wait.MaxGrantBytes = r.needsGrant, blocked.allowance.GetReadyTime(), blocked.getMaxLiveBytes()

@@ -5,7 +5,8 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// getOmittedBytes returns how much of candidate the viewer has from a broken response. A number has one content, so any server can send the rest.
+// getOmittedBytes returns how much of candidate the viewer has from a broken response.
+// A number has one content, so any server can send the rest.
 func (p *poll) getOmittedBytes(candidate *segment.Segment) int {
 	if p.parts.isEnabled || p.after == 0 || candidate.Number != p.after+1 || p.parts.offset >= len(candidate.Body) {
 		return 0

@@ -75,7 +75,9 @@ func (s *Service) OpenSession(httpRequest *http.Request, request SessionRequest)
 }
 
 func (s *Service) newSession(request SessionRequest) Session {
-	session := Session{SessionRequest: request, service: s, receivedAt: time.Now(), steppedAt: s.options.Hub.GetStepTime(), kind: placement.ViewerNew}
+	session := Session{
+		SessionRequest: request, service: s, receivedAt: time.Now(), steppedAt: s.options.Hub.GetStepTime(), kind: placement.ViewerNew,
+	}
 	var err error
 	if session.claims, err = s.options.Signer.VerifyToken(request.Token, session.receivedAt); err == nil {
 		session.kind = placement.ViewerDisplaced
@@ -88,7 +90,8 @@ func (s *Service) newSession(request SessionRequest) Session {
 func (s *Session) openSlot(httpRequest *http.Request) error {
 	s.isHead = httpRequest.Method == http.MethodHead
 	existing := s.service.slots.getSlot(s.claims.ViewerID)
-	if s.hasSlot = existing != nil; s.hasSlot {
+	s.hasSlot = existing != nil
+	if s.hasSlot {
 		s.kind = placement.ViewerDisplaced
 	} else if redirect := s.followForward(); redirect != nil {
 		return redirect
@@ -113,7 +116,8 @@ func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
 	}
 	candidate.mu.Lock()
 	defer candidate.mu.Unlock()
-	if isAttached = candidate.isValid(); isAttached {
+	isAttached = candidate.isValid()
+	if isAttached {
 		s.beginRequest(candidate)
 	}
 	return isAttached

@@ -78,7 +78,8 @@ type viewerProgress struct {
 	streamedUntil bytePosition
 	// followsStreamed is true from the headers of a streamed response until the next request has read it.
 	followsStreamed bool
-	// firstNumber is the first segment of a broadcast with renditions that the slot has sent, and shortNumber the highest that was closed short.
+	// firstNumber is the first segment of a broadcast with renditions that the slot has sent, and shortNumber the highest that was closed
+	// short.
 	firstNumber, shortNumber uint64
 	// isRefused is true from a refusal for a slow link until the next body.
 	isRefused bool

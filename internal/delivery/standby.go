@@ -57,7 +57,8 @@ func SelectMembers(roster *cluster.Roster, role cluster.Role, regions []string, 
 			if !isAvailable(member) || member.ID == viewer.Server {
 				continue
 			}
-			if selected = append(selected, member); len(selected) == count {
+			selected = append(selected, member)
+			if len(selected) == count {
 				return selected
 			}
 		}

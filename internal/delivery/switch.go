@@ -41,7 +41,8 @@ func (t *slotTable) cancelSwitch(current *slot) {
 		return
 	}
 	canceled.applyUpdate(func(canceled *slot) {
-		if canceled.isRemoved = true; canceled.history.GetHighestNumber() > 0 {
+		canceled.isRemoved = true
+		if canceled.history.GetHighestNumber() > 0 {
 			current.history.MergeCredit(canceled.history)
 		}
 		if canceled.isRefused {

@@ -71,7 +71,10 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 	if session.attachSlot(current) { // A concurrent request has inserted it.
 		return nil
 	}
-	inserted := &slot{viewerID: session.claims.ViewerID, stream: session.Stream, audience: joined, address: session.address, bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt}
+	inserted := &slot{
+		viewerID: session.claims.ViewerID, stream: session.Stream, audience: joined, address: session.address,
+		bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt,
+	}
 	inserted.grantedBps = min(joined.getDeclaredBitrate(), inserted.bitrateBps)
 	// After a 204, the token of a switch names the new stream.
 	if session.claims.Stream != session.Stream || session.after == 0 && !session.Policy.KeepsToken && !session.isReservation {
@@ -143,7 +146,8 @@ func (t *slotTable) admitSlot(admitted *slot, session *Session) error {
 	if !t.budget.AdmitViewer(session.kind, admitted.bitrateBps) {
 		return causeFull
 	}
-	if admitted.isArriving = session.isReservation; admitted.isArriving {
+	admitted.isArriving = session.isReservation
+	if admitted.isArriving {
 		admitted.audience.arrivingCount++
 	} else {
 		admitted.audience.admittedCount++

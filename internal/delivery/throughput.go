@@ -28,7 +28,9 @@ func (p *poll) loadProgress() error {
 	p.claims.TransferTime, p.claims.TransferBytes = p.progress.estimate.Time, p.progress.estimate.Size
 	p.isFirst = p.after == 0 || p.Token == "" || p.progress.isRefused || p.skipsBacklog
 	newest := p.audience.replica.GetSnapshot().GetNewest()
-	hasLostBody := newest != nil && p.after < p.progress.history.GetHighestNumber() && !(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.progress.streamedUntil) && !p.progress.isRefused && !p.isSwitch() && !p.hasLoweredRendition
+	hasLostBody := newest != nil && p.after < p.progress.history.GetHighestNumber() &&
+		!(bytePosition{p.after + 1, p.parts.offset}).continuesAfter(p.progress.streamedUntil) &&
+		!p.progress.isRefused && !p.isSwitch() && !p.hasLoweredRendition
 	// A part of a body can arrive in one burst, so its measurement does not outweigh the previous one.
 	if hasLostBody && (!previous.HasHeadroom(describeSegment(newest)) || !p.progress.estimate.HasHeadroom(describeSegment(newest))) {
 		return p.refuseSlowLink(newest)
@@ -48,7 +50,8 @@ func (p *poll) refuseSlowLink(newest *segment.Segment) error {
 	}
 	p.slot.applyUpdate((*slot).discardEstimate)
 	transferTime := p.progress.estimate.PredictTransferTime(len(newest.Body))
-	problem := p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline", newest.Number, transferTime.Round(time.Millisecond))
+	problem := p.newSlowLinkProblem("segment %d would need about %v on this link, and miss its deadline",
+		newest.Number, transferTime.Round(time.Millisecond))
 	if transferTime > timeouts.BodyDeadline {
 		return problem.WithRetryAfter(timeouts.SlowLinkRetryDelay)
 	}

@@ -24,7 +24,8 @@ func (c *Client) ConfirmAccessPolicy(ctx context.Context) error {
 	if c.etcd.IsHistoryLost() {
 		return c.confirmFencedPolicy(ctx)
 	}
-	result, err := c.etcd.CommitVerified(ctx, store.ReadAccess, clientv3.OpGet(revocationKey, clientv3.WithKeysOnly()), clientv3.OpGet(privacyVersionKey))
+	result, err := c.etcd.CommitVerified(ctx, store.ReadAccess, clientv3.OpGet(revocationKey, clientv3.WithKeysOnly()),
+		clientv3.OpGet(privacyVersionKey))
 	if err == nil && c.GetKeyTable().GetCursor() != c.keyFollower.buildCursor(store.GetModRevision(result.Responses[0])) {
 		err = c.SyncKeyTable(ctx)
 	}

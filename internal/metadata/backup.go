@@ -75,7 +75,8 @@ func (m *Maintenance) readBackup(ctx context.Context, now time.Time) (Backup, er
 			versions[stream] = entry.Access
 		}
 		key := migrateCurrentEntry(entry, Takedown{}).Key
-		if orders[stream] = key.Order; key.Digest != nil {
+		orders[stream] = key.Order
+		if key.Digest != nil {
 			digests[stream] = key.Digest
 		}
 	}

@@ -73,7 +73,8 @@ type subject struct {
 // NewClient returns a Client without connecting. The caller must call Run.
 func NewClient(options Options) (*Client, error) {
 	etcd, err := store.NewConn(store.Options{
-		NodeID: options.Self.ID, Role: options.Self.Role, BootID: options.Self.BootID, Endpoints: options.Endpoints, TLS: options.TLS, Dial: options.Dial,
+		NodeID: options.Self.ID, Role: options.Self.Role, BootID: options.Self.BootID, Endpoints: options.Endpoints,
+		TLS: options.TLS, Dial: options.Dial,
 		Logger: options.Logger, Position: options.Position, IsExternal: options.IsExternal,
 	})
 	if err != nil {

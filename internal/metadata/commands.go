@@ -95,14 +95,18 @@ func newCommandStore(shared subject, membership *Membership, streams *StreamStor
 }
 
 // commitCommand applies the result of buildChange at most once, and never after a later command of stream.
-// The argument of buildChange has no Takedown. It obeys the api.Command of ctx. After an error the outcome is unknown, unless that is an *api.Problem.
-func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind commandKind, buildChange func(current KeyEntry) (streamChange, error)) error {
+// The argument of buildChange has no Takedown. It obeys the api.Command of ctx.
+// After an error the outcome is unknown, unless that is an *api.Problem.
+func (c *CommandStore) commitCommand(
+	ctx context.Context, stream string, kind commandKind, buildChange func(current KeyEntry) (streamChange, error),
+) error {
 	command, logKey := api.GetCommand(ctx), commandPrefix+stream
 	entry := commandEntry{Kind: kind, CallID: hashCallID(command.ID), RequestID: rand.Uint64()}
 	var change streamChange
 	for {
 		// A restore changes the other keys but not the log.
-		current, err := c.etcd.ReadBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream, takedownPrefix+stream, accessPrefix+stream)
+		current, err := c.etcd.ReadBatched(ctx, logKey, collectionKey, digestPrefix+stream, orderPrefix+stream,
+			takedownPrefix+stream, accessPrefix+stream)
 		if err != nil {
 			return err
 		}
@@ -132,7 +136,8 @@ func (c *CommandStore) commitCommand(ctx context.Context, stream string, kind co
 		}
 		log.Entries = append(log.Entries[max(len(log.Entries)+1-commandLogLength, 0):], entry)
 		write := streamWrite{stream, previous, change}
-		write.conditions, write.writes = append(current.CompareUnchanged(), change.conditions...), append(change.writes, clientv3.OpPut(logKey, store.EncodeValue(log)))
+		write.conditions = append(current.CompareUnchanged(), change.conditions...)
+		write.writes = append(change.writes, clientv3.OpPut(logKey, store.EncodeValue(log)))
 		revision, err := c.commitStreamWrite(ctx, write)
 		if err != nil {
 			return err

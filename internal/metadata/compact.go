@@ -31,7 +31,8 @@ func (m *Maintenance) ReclaimSpace(ctx context.Context) error {
 	}
 	for index, client := range m.client.etcd.ListClients() {
 		// Client.Defragment would dial again, and wait for a member that is down.
-		if _, err := etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).Defragment(ctx, new(etcdserverpb.DefragmentRequest)); err != nil {
+		if _, err := etcdserverpb.NewMaintenanceClient(client.ActiveConnection()).Defragment(ctx,
+			new(etcdserverpb.DefragmentRequest)); err != nil {
 			return fmt.Errorf("defragment endpoint %d of etcd-endpoints: %w", index+1, err)
 		}
 	}

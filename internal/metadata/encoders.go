@@ -113,7 +113,8 @@ func (c *EncoderStore) SwapEncoder(ctx context.Context, stream string, record En
 	record.StoredAt = time.Now()
 	// Sections can be large, so the write does not share a transaction with those of other streams.
 	result, err := c.etcd.CommitVerified(ctx, store.WriteAccess,
-		store.NewConditionalWrite(key, record.Revision, clientv3.OpPut(key, store.EncodeValue(record), clientv3.WithLease(leaseID))), clientv3.OpGet(key))
+		store.NewConditionalWrite(key, record.Revision, clientv3.OpPut(key, store.EncodeValue(record), clientv3.WithLease(leaseID))),
+		clientv3.OpGet(key))
 	if err != nil {
 		c.encoderLease.current.Store(nil) // etcd may have lost the lease.
 		return EncoderRecord{}, fmt.Errorf("swap the encoder of stream %q: %w", stream, err)

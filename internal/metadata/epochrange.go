@@ -29,7 +29,8 @@ type EpochRange struct {
 // EndAt returns the positions of r up to last, which is an entry of r.Epoch, as saved ones.
 func (r EpochRange) EndAt(last EntryHeader) EpochRange {
 	return EpochRange{
-		Epoch: r.Epoch, First: r.First, FirstOffset: r.FirstOffset, Last: last.GetPosition(), LastOffset: last.PositionOffset, EndsOpen: last.Open != nil,
+		Epoch: r.Epoch, First: r.First, FirstOffset: r.FirstOffset, Last: last.GetPosition(),
+		LastOffset: last.PositionOffset, EndsOpen: last.Open != nil,
 		HasRenditions: last.Multiplex != nil,
 	}
 }

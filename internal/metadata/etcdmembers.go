@@ -22,9 +22,10 @@ type EtcdMember struct {
 
 // ListEtcdMembers returns the members of the etcd cluster, ascending by PeerURL.
 func (m *Maintenance) ListEtcdMembers(ctx context.Context) ([]EtcdMember, error) {
-	response, err := store.CallEtcd(ctx, m.client.etcd, func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberListResponse, error) {
-		return client.MemberList(ctx)
-	})
+	response, err := store.CallEtcd(ctx, m.client.etcd,
+		func(ctx context.Context, client *clientv3.Client) (*clientv3.MemberListResponse, error) {
+			return client.MemberList(ctx)
+		})
 	if err != nil {
 		return nil, fmt.Errorf("list etcd members: %w", err)
 	}

@@ -91,7 +91,8 @@ func parseEventCursor(text string) (cursor eventCursor, err error) {
 	cursor.generation, _ = strconv.ParseUint(generationText, 16, 48) // The comparison below detects each error.
 	cursor.offset, _ = strconv.ParseUint(offsetText, 10, 63)
 	if cursor.String() != text {
-		return eventCursor{}, api.NewInvalidRequest("%s is %.80q, expected the value of next, an event's id, or %q", api.QueryAfter, text, api.CursorLatest)
+		return eventCursor{}, api.NewInvalidRequest("%s is %.80q, expected the value of next, an event's id, or %q",
+			api.QueryAfter, text, api.CursorLatest)
 	}
 	return cursor, nil
 }
@@ -109,7 +110,8 @@ func (c *EventStore) ReadEvents(ctx context.Context, after string, limit int) (a
 		if cursor, err = parseEventCursor(after); err != nil {
 			return api.EventPage{}, err
 		}
-		reads = append(reads, clientv3.OpGet(getEventPageKey(cursor.offset), clientv3.WithRange(getEventPageKey(cursor.offset+pageCount*eventsPerPage))))
+		reads = append(reads, clientv3.OpGet(getEventPageKey(cursor.offset),
+			clientv3.WithRange(getEventPageKey(cursor.offset+pageCount*eventsPerPage))))
 	}
 	result, err := c.etcd.CommitVerified(ctx, store.ReadAccess, reads...)
 	if err != nil {
@@ -127,7 +129,8 @@ func (c *EventStore) ReadEvents(ctx context.Context, after string, limit int) (a
 	case cursor.generation != generation || cursor.offset > head.Next:
 		return api.EventPage{}, newExpiredCursorProblem(after, "is from before a restore of etcd, or from another cluster")
 	case cursor.offset < head.First:
-		return api.EventPage{}, newExpiredCursorProblem(after, fmt.Sprintf("is too old: its next %d events have been deleted", head.First-cursor.offset))
+		return api.EventPage{}, newExpiredCursorProblem(after,
+			fmt.Sprintf("is too old: its next %d events have been deleted", head.First-cursor.offset))
 	}
 	events, err := decodeEventPages(result.Responses[1].GetResponseRange().Kvs)
 	if err != nil {
@@ -144,7 +147,8 @@ func (c *EventStore) ReadEvents(ctx context.Context, after string, limit int) (a
 }
 
 func newExpiredCursorProblem(cursor, cause string) error {
-	return api.NewProblem(http.StatusGone, api.ProblemCursorExpired, "cursor %q %s; get a new one with %s=%s, and then list the live streams again",
+	return api.NewProblem(http.StatusGone, api.ProblemCursorExpired,
+		"cursor %q %s; get a new one with %s=%s, and then list the live streams again",
 		cursor, cause, api.QueryAfter, api.CursorLatest)
 }
 

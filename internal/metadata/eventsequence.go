@@ -135,7 +135,8 @@ func (o *Outbox) SequenceEvents(ctx context.Context, now time.Time) (eventCount 
 	}
 	head.Next += uint64(eventCount)
 	conditions := append(current.CompareUnchanged(), store.CompareRevision(string(entries[0].Key), entries[0].ModRevision))
-	result, err := o.etcd.CommitVerified(ctx, store.WriteAccess, clientv3.OpTxn(conditions, append(writes, clientv3.OpPut(eventHeadKey, store.EncodeValue(head))), nil))
+	result, err := o.etcd.CommitVerified(ctx, store.WriteAccess,
+		clientv3.OpTxn(conditions, append(writes, clientv3.OpPut(eventHeadKey, store.EncodeValue(head))), nil))
 	if getCommitRevision(result, err) == 0 {
 		return 0, err
 	}
@@ -185,7 +186,8 @@ func (c *EventStore) TrimEvents(ctx context.Context, now time.Time) error {
 			return nil
 		}
 		result, err = c.etcd.CommitVerified(ctx, store.WriteAccess,
-			store.NewConditionalWrite(eventHeadKey, store.GetModRevision(result.Responses[0]), append(writes, clientv3.OpPut(eventHeadKey, store.EncodeValue(head)))...))
+			store.NewConditionalWrite(eventHeadKey, store.GetModRevision(result.Responses[0]),
+				append(writes, clientv3.OpPut(eventHeadKey, store.EncodeValue(head)))...))
 		if getCommitRevision(result, err) == 0 {
 			return err
 		}

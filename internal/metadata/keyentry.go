@@ -61,7 +61,8 @@ func mergeKeys(a, b StreamKey) StreamKey {
 }
 
 func (e KeyEntry) isEqual(other KeyEntry) bool {
-	return e.Key.Order == other.Key.Order && bytes.Equal(e.Key.Digest, other.Key.Digest) && e.Takedown.Epoch == other.Takedown.Epoch && e.Access == other.Access
+	return e.Key.Order == other.Key.Order && bytes.Equal(e.Key.Digest, other.Key.Digest) &&
+		e.Takedown.Epoch == other.Takedown.Epoch && e.Access == other.Access
 }
 
 // isKeyAmbiguous reports whether merged lacks the key of source only because the order of that key is unknown.

@@ -213,7 +213,8 @@ func (f *keyFollower) replayChanges(ctx context.Context, previous, latest KeyCur
 			return true, nil
 		}
 		if change, err := f.applyChange(stored.Kvs[0]); err != nil || change.TableDigest != "" {
-			return err == nil && change.TableDigest == computeTableDigest(f.table.listEntries()), nil //nolint:nilerr // The list replaces an unreadable change.
+			return err == nil && change.TableDigest == computeTableDigest(f.table.listEntries()),
+				nil //nolint:nilerr // The list replaces an unreadable change.
 		}
 		revision = stored.Kvs[0].ModRevision - 1
 	}
@@ -251,7 +252,8 @@ func (c *KeyStore) listKeyEntries(ctx context.Context) (KeyEntries, int64, error
 	lists.Go(func() { orders, _, orderErr = store.ListValuesAt[keyOrder](ctx, c.etcd, orderPrefix, revision) })
 	digests, _, err := store.ListValuesAt[[]byte](ctx, c.etcd, digestPrefix, revision)
 	lists.Wait()
-	return addAccessVersions(BuildKeyEntries(buildStreamKeys(digests, orders), takedowns), versions), revision, errors.Join(err, orderErr, accessErr)
+	return addAccessVersions(BuildKeyEntries(buildStreamKeys(digests, orders), takedowns), versions),
+		revision, errors.Join(err, orderErr, accessErr)
 }
 
 func buildStreamKeys[Order ~uint64](digests map[string][]byte, orders map[string]Order) map[string]StreamKey {

@@ -129,10 +129,11 @@ func (c *KeyStore) MergeKeyCopies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.readChunks(ctx, slices.DeleteFunc(storedKeys, func(key string) bool { return f.mergedCopies[key] }), func(key string, entries KeyEntries) {
-		f.table.MergeEntries(entries)
-		f.mergedCopies[key] = true
-	})
+	return c.readChunks(ctx, slices.DeleteFunc(storedKeys, func(key string) bool { return f.mergedCopies[key] }),
+		func(key string, entries KeyEntries) {
+			f.table.MergeEntries(entries)
+			f.mergedCopies[key] = true
+		})
 }
 
 // readChunks calls observe with the chunk of each of keys.
@@ -182,12 +183,16 @@ func mergeKeyCopies(copies ...KeyEntries) (merged KeyEntries, ambiguousStreams [
 // mergeKeysAndTakedowns stores the latest key, takedown and access of each stream among etcd, backup and the copies that nodes have
 // written back. It returns all takedowns and recovery.RestoreResult.AmbiguousStreams. It fails if store.GenerationKey loses
 // generationValue, and may be repeated.
-func (c *KeyStore) mergeKeysAndTakedowns(ctx context.Context, backup Backup, generationValue string) (map[string]Takedown, []string, error) {
+func (c *KeyStore) mergeKeysAndTakedowns(
+	ctx context.Context, backup Backup, generationValue string,
+) (map[string]Takedown, []string, error) {
 	stored, revision, err := c.listKeyEntries(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	copies := []KeyEntries{stored, addAccessVersions(BuildKeyEntries(buildStreamKeys(backup.KeyDigests, backup.KeyOrders), backup.Takedowns), backup.AccessVersions)}
+	copies := []KeyEntries{
+		stored, addAccessVersions(BuildKeyEntries(buildStreamKeys(backup.KeyDigests, backup.KeyOrders), backup.Takedowns), backup.AccessVersions),
+	}
 	chunkKeys, err := c.listChunkKeys(ctx, keyCopyPrefix)
 	if err == nil {
 		err = c.readChunks(ctx, chunkKeys, func(_ string, entries KeyEntries) { copies = append(copies, entries) })
@@ -216,7 +221,8 @@ func buildEntryWrite(stream string, entry KeyEntry, revision int64) clientv3.Op 
 	}
 	conditions := []clientv3.Cmp{store.CompareNotChangedAfter(orderPrefix+stream, revision)}
 	if entry.Access != 0 {
-		conditions, writes = append(conditions, store.CompareNotChangedAfter(accessPrefix+stream, revision)), append(writes, buildAccessWrite(stream, entry.Access))
+		conditions, writes = append(conditions, store.CompareNotChangedAfter(accessPrefix+stream, revision)),
+			append(writes, buildAccessWrite(stream, entry.Access))
 	}
 	return clientv3.OpTxn(conditions, writes, nil)
 }

@@ -110,7 +110,8 @@ func (c *Membership) publishMember(ctx context.Context, lease clientv3.LeaseID, 
 			return fmt.Errorf("id %q is in use by the %s at %s: %w", self.ID, holder.Role, holder.PeerAddress, ErrDuplicateID)
 		}
 		if *publishedRevision == 0 && c.mayPredecessorRun(ctx, holder) {
-			return fmt.Errorf("server %q at %s does not answer, and may only be cut off; use another id, or run `bitlark remove %[1]s` if it has stopped for good",
+			return fmt.Errorf(
+				"server %q at %s does not answer, and may only be cut off; use another id, or run `bitlark remove %[1]s` if it has stopped for good",
 				self.ID, holder.PeerAddress)
 		}
 	}

@@ -58,7 +58,8 @@ func newMembership(shared subject, options Options, retained *historyKeeper) *Me
 	membership := &Membership{
 		subject: shared, isRunning: options.IsRunning, hasStopped: options.HasStopped, dialMember: options.DialMember,
 		hasStartedEmpty: options.Position == Position{},
-		selfChanged:     make(chan struct{}, 1), registration: semaphore.NewWeighted(1), suspensions: suspension.NewDetector(nil), resigned: make(chan struct{}),
+		selfChanged:     make(chan struct{}, 1), registration: semaphore.NewWeighted(1),
+		suspensions: suspension.NewDetector(nil), resigned: make(chan struct{}),
 		members: &memberTable{logger: options.Logger, changed: make(chan struct{})}, registered: make(chan struct{}), retained: retained,
 	}
 	membership.self.Store(&options.Self)
@@ -139,7 +140,8 @@ func (c *Membership) followMembers(ctx context.Context) {
 		var members []cluster.Member
 		revision := c.members.getRevision()
 		members, changed = c.members.listMembers()
-		if recheck = nil; !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
+		recheck = nil
+		if !c.isExpiryReliable() && keepMembersLive(members, c.GetRoster()) {
 			recheck = time.After(store.LeaseRenewalInterval)
 		}
 		roster := cluster.NewRoster(members)

@@ -27,7 +27,9 @@ func (c *CommandStore) StoreRaid(ctx context.Context, stream string, raid api.Ra
 			return streamChange{}, err
 		}
 		writes := buildOutboxWrites(time.Now(), stream, api.Event{Type: api.EventRaidAnnounced, To: raid.To, SwitchAt: raid.SwitchAt})
-		return streamChange{writes: append(writes, clientv3.OpPut(store.RaidPrefix+stream, store.EncodeValue(raid), clientv3.WithLease(lease.ID)))}, nil
+		return streamChange{
+			writes: append(writes, clientv3.OpPut(store.RaidPrefix+stream, store.EncodeValue(raid), clientv3.WithLease(lease.ID))),
+		}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("store raid of stream %q: %w", stream, err)
@@ -38,7 +40,8 @@ func (c *CommandStore) StoreRaid(ctx context.Context, stream string, raid api.Ra
 // DeleteRaid deletes the raid of stream, if it has one.
 func (c *CommandStore) DeleteRaid(ctx context.Context, stream string) error {
 	err := c.commitCommand(ctx, stream, commandDeleteRaid, func(KeyEntry) (streamChange, error) {
-		writes := append(buildOutboxWrites(time.Now(), stream, api.Event{Type: api.EventRaidCanceled}), clientv3.OpDelete(store.RaidPrefix+stream))
+		writes := append(buildOutboxWrites(time.Now(), stream, api.Event{Type: api.EventRaidCanceled}),
+			clientv3.OpDelete(store.RaidPrefix+stream))
 		hasNoRaid := []clientv3.Cmp{store.CompareRevision(store.RaidPrefix+stream, 0)}
 		return streamChange{writes: []clientv3.Op{clientv3.OpTxn(hasNoRaid, nil, writes)}}, nil
 	})

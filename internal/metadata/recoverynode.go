@@ -43,7 +43,9 @@ func (c recoveryNode) WriteKeysBack(ctx context.Context, open store.Fence) error
 	return c.republishKeys(ctx, open)
 }
 
-func (c recoveryNode) MergeContents(ctx context.Context, encodedBackup json.RawMessage, minNumber uint64, mergingValue string) ([]clientv3.Op, []string, error) {
+func (c recoveryNode) MergeContents(
+	ctx context.Context, encodedBackup json.RawMessage, minNumber uint64, mergingValue string,
+) ([]clientv3.Op, []string, error) {
 	var backup Backup
 	if err := json.Unmarshal(encodedBackup, &backup); err != nil {
 		return nil, nil, fmt.Errorf("decode the stored backup: %w", err)

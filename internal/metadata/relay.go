@@ -53,7 +53,8 @@ func (c *Membership) FollowRelay(ctx context.Context, revision int64) int64 {
 func (c *Membership) electRelay(ctx context.Context, failedRevision int64) (relay cluster.Member, keyRevision int64, err error) {
 	self := c.self.Load()
 	key := relayPrefix + self.Region
-	result, err := c.etcd.CommitAtPosition(ctx, store.ReadAccess, clientv3.OpGet(key), clientv3.OpGet(store.MemberPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
+	result, err := c.etcd.CommitAtPosition(ctx, store.ReadAccess, clientv3.OpGet(key),
+		clientv3.OpGet(store.MemberPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()))
 	if err != nil {
 		return relay, 0, err
 	}

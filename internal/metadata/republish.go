@@ -47,7 +47,8 @@ func (c *StreamStore) republishBatch(ctx context.Context, records []StreamRecord
 		prefix, encoded := store.RepublishedPrefix+record.Stream+"/", store.EncodeValue(record)
 		key := fmt.Sprintf("%s%020d", prefix, record.Epoch)
 		puts := []clientv3.Op{clientv3.OpPut(key, encoded)}
-		if record.Epoch > max(takedown.Epoch, c.keys.GetKeyTable().GetEntry(record.Stream).Takedown.Epoch) && (current.Revision == 0 || record.Epoch > current.getHistory().ClosedEpoch) {
+		if record.Epoch > max(takedown.Epoch, c.keys.GetKeyTable().GetEntry(record.Stream).Takedown.Epoch) &&
+			(current.Revision == 0 || record.Epoch > current.getHistory().ClosedEpoch) {
 			puts = append(puts, clientv3.OpPut(activePrefix+record.Stream, encoded))
 		}
 		isNewest := store.CompareRevision(key, 0).WithRange(clientv3.GetPrefixRangeEnd(prefix))

@@ -24,7 +24,8 @@ func (r StreamRecord) getHistory() StreamHistory {
 		return StreamHistory{ClosedEpoch: r.Epoch, EndedBroadcasts: r.EndedBroadcasts}
 	}
 	history := StreamHistory{ClosedEpoch: max(r.Epoch, 1) - 1, EndedBroadcasts: r.EndedBroadcasts}
-	if history.WindowEpoch = history.ClosedEpoch; len(r.Ranges) > 0 {
+	history.WindowEpoch = history.ClosedEpoch
+	if len(r.Ranges) > 0 {
 		history.WindowEpoch = min(history.WindowEpoch, r.Ranges[0].Epoch)
 	}
 	return history
@@ -65,7 +66,9 @@ func (c *StreamStore) listHistories(ctx context.Context, recorded map[string]Str
 // buildRecordWrites returns the writes that bring each stream into the generation of minNumber. A stream keeps
 // its newest republished record, unless etcd, backup or takedowns show that its epoch is obsolete. Any other
 // gets a retired record without a window.
-func (c *StreamStore) buildRecordWrites(ctx context.Context, minNumber uint64, backup Backup, takedowns map[string]Takedown) ([]clientv3.Op, error) {
+func (c *StreamStore) buildRecordWrites(
+	ctx context.Context, minNumber uint64, backup Backup, takedowns map[string]Takedown,
+) ([]clientv3.Op, error) {
 	histories, err := c.listHistories(ctx, backup.Histories)
 	if err != nil {
 		return nil, err
@@ -94,7 +97,8 @@ func (c *StreamStore) buildRecordWrites(ctx context.Context, minNumber uint64, b
 		if err != nil {
 			return nil, err
 		}
-		if record.Writer = (Writer{}); record.Epoch > histories[record.Stream].getObsoleteEpoch() {
+		record.Writer = (Writer{})
+		if record.Epoch > histories[record.Stream].getObsoleteEpoch() {
 			record.MergeEnds(histories[record.Stream].EndedBroadcasts)
 			records[record.Stream] = record
 		} else if record.Epoch <= takedowns[record.Stream].Epoch {
@@ -106,7 +110,8 @@ func (c *StreamStore) buildRecordWrites(ctx context.Context, minNumber uint64, b
 	}
 	for stream, record := range records {
 		writes = append(writes, clientv3.OpTxn(nil, []clientv3.Op{
-			clientv3.OpPut(getStreamKey(stream, record.Retired), store.EncodeValue(record)), clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
+			clientv3.OpPut(getStreamKey(stream, record.Retired), store.EncodeValue(record)),
+			clientv3.OpDelete(getStreamKey(stream, !record.Retired)),
 		}, nil))
 	}
 	return writes, nil

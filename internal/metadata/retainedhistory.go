@@ -100,7 +100,9 @@ func (c *Membership) sampleRoster() {
 		return
 	}
 	k.keepServers(k.sampledServers, knownServerLifetime) // The lifetime of one that has left starts now.
-	k.sampledRoster, k.sampledServers, k.snapshot = roster, nil, nil
+	k.sampledRoster = roster
+	k.sampledServers = nil
+	k.snapshot = nil
 	now := time.Now()
 	maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
 	for _, server := range roster.ListMembers(cluster.RoleServer, cluster.AllRegions) {

@@ -51,7 +51,8 @@ func (c *Client) CollectGarbage(ctx context.Context, now time.Time) error {
 		prefixes, writes = append(prefixes, store.WriterPrefix), append(writes, clientv3.OpPut(store.HorizonKey, store.EncodeHorizon(horizon)))
 	}
 	// Another copy of this transaction, or another node, may have started the collection. Either has modified collectionKey.
-	result, err := c.etcd.CommitVerified(ctx, store.WriteAccess, clientv3.OpTxn(current.CompareUnchanged(), writes, nil), clientv3.OpGet(collectionKey))
+	result, err := c.etcd.CommitVerified(ctx, store.WriteAccess, clientv3.OpTxn(current.CompareUnchanged(), writes, nil),
+		clientv3.OpGet(collectionKey))
 	if err != nil || store.GetValue(result.Responses[1]) != store.EncodeValue(now) {
 		return err
 	}

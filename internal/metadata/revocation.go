@@ -35,7 +35,8 @@ type Revocation struct {
 
 // ReadRevocation returns the current state of stream.
 func (c *CommandStore) ReadRevocation(ctx context.Context, stream string) (Revocation, error) {
-	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream), clientv3.OpGet(unconfirmedPrefix+stream), clientv3.OpGet(accessPrefix+stream))
+	reads := append(append(buildStreamReads(stream), buildKeyReads(stream)...), clientv3.OpGet(takedownPrefix+stream),
+		clientv3.OpGet(unconfirmedPrefix+stream), clientv3.OpGet(accessPrefix+stream))
 	result, err := c.etcd.Reads.CommitOperations(ctx, stream, reads...)
 	if err != nil {
 		return Revocation{}, fmt.Errorf("read stream %q: %w", stream, err)
@@ -47,7 +48,8 @@ func (c *CommandStore) ReadRevocation(ctx context.Context, stream string) (Revoc
 	unconfirmed.Revision = store.GetModRevision(result.Responses[5])
 	access, accessErr := store.DecodeRead[cluster.AccessVersion](result.Responses[6])
 	return Revocation{
-		Stream: stream, GenerationID: c.etcd.GetPosition().Generation.ID, Revision: result.Revision, Key: key, Takedown: takedown, Record: record, Unconfirmed: unconfirmed,
+		Stream: stream, GenerationID: c.etcd.GetPosition().Generation.ID, Revision: result.Revision,
+		Key: key, Takedown: takedown, Record: record, Unconfirmed: unconfirmed,
 		Access: access, IsFirstKey: KeyEntry{key, takedown, access}.isFirstKey(),
 	}, errors.Join(recordErr, keyErr, unconfirmedErr, accessErr, err)
 }
@@ -57,7 +59,9 @@ func (c *CommandStore) ApplyRevocation(revocation Revocation) error {
 	if own := c.etcd.GetPosition().Generation.ID; revocation.GenerationID != own {
 		return fmt.Errorf("the revocation has generation %q, but this node has %q", revocation.GenerationID, own)
 	}
-	c.keys.keyFollower.applyEntries(KeyEntries{revocation.Stream: {revocation.Key, revocation.Takedown, revocation.Access}}, revocation.Revision)
+	c.keys.keyFollower.applyEntries(KeyEntries{
+		revocation.Stream: {revocation.Key, revocation.Takedown, revocation.Access},
+	}, revocation.Revision)
 	return nil
 }
 

@@ -27,7 +27,9 @@ const (
 func (c *CommandStore) RotateKey(ctx context.Context, stream string) (string, error) {
 	key := rand.Text()
 	err := c.commitCommand(ctx, stream, commandRotateKey, func(current KeyEntry) (streamChange, error) {
-		return streamChange{key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current.Key)}, revokesKey: current.Key.Digest != nil}, nil
+		return streamChange{
+			key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current.Key)}, revokesKey: current.Key.Digest != nil,
+		}, nil
 	})
 	if err != nil {
 		return "", fmt.Errorf("rotate key of stream %q: %w", stream, err)
@@ -40,10 +42,11 @@ func (c *CommandStore) getNextOrder(current StreamKey) uint64 {
 }
 
 func (c *CommandStore) newReplacementQueue() *batching.Queue[streamWrite, int64] {
-	return batching.NewQueue(batching.Limits{Delay: store.BatchDelay, MaxBatchSize: maxReplacementCount, MaxInFlightCount: 1, GetPause: func() time.Duration {
-		directoryCount := len(c.membership.GetRoster().ListMembers(cluster.RoleDirectory, cluster.AllRegions))
-		return time.Duration(directoryCount*c.membership.members.countMembers()) * time.Second / revocationMessagesPerSecond
-	}}, c.commitReplacements)
+	return batching.NewQueue(batching.Limits{Delay: store.BatchDelay, MaxBatchSize: maxReplacementCount,
+		MaxInFlightCount: 1, GetPause: func() time.Duration {
+			directoryCount := len(c.membership.GetRoster().ListMembers(cluster.RoleDirectory, cluster.AllRegions))
+			return time.Duration(directoryCount*c.membership.members.countMembers()) * time.Second / revocationMessagesPerSecond
+		}}, c.commitReplacements)
 }
 
 // submitRevocation is commitStreamWrite for a write that changes the key table.

@@ -107,7 +107,11 @@ func (s Section) GetBodyDuration() (duration time.Duration) {
 // SplitBody returns the parts in body, the section's own content. They share its bytes.
 func (s Section) SplitBody(body []byte, savedAt time.Time) (parts []*segment.Part) {
 	info := s.Info
-	info.Duration, info.Size, info.Digest, info.Checksum, info.PartCount = 0, 0, segment.Digest{}, 0, 0
+	info.Duration = 0
+	info.Size = 0
+	info.Digest = segment.Digest{}
+	info.Checksum = 0
+	info.PartCount = 0
 	for _, part := range s.ListParts() {
 		parts = append(parts, &segment.Part{PartInfo: part.PartInfo, Segment: info, SavedAt: savedAt, Body: body[:part.Size:part.Size]})
 		body = body[part.Size:]

@@ -37,11 +37,16 @@ func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retire
 		minNumber := c.etcd.GetLostHistoryBound() // The record may be older than lost ones.
 		current.Epoch, current.ReservedLimit = max(current.Epoch, minNumber), max(current.ReservedLimit, minNumber)
 		retired := retireRecord(current)
-		retired.Writer, retired.NeedsKey, retired.Announced = c.etcd.GetWriter(), true, AnnouncedBroadcast{}
+		retired.Writer = c.etcd.GetWriter()
+		retired.NeedsKey = true
+		retired.Announced = AnnouncedBroadcast{}
 		events := append(current.Announced.listEndEvents(api.EventReasonTakedown), api.Event{Type: api.EventTakenDown})
 		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(entry.Key)}
 		return streamChange{
-			conditions: []clientv3.Cmp{store.CompareNotChangedAfter(activePrefix+stream, current.Revision), store.CompareNotChangedAfter(retiredPrefix+stream, current.Revision)},
+			conditions: []clientv3.Cmp{
+				store.CompareNotChangedAfter(activePrefix+stream, current.Revision),
+				store.CompareNotChangedAfter(retiredPrefix+stream, current.Revision),
+			},
 			writes: append(slices.Concat(buildUnconfirmedWrites(previous.Record), buildOutboxWrites(time.Now(), stream, events...)),
 				clientv3.OpDelete(store.RaidPrefix+stream),
 				clientv3.OpDelete(activePrefix+stream),

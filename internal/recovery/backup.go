@@ -32,7 +32,8 @@ func (m *Operator) readIntactGeneration(ctx context.Context) (store.Generation, 
 	}
 	current, err := store.DecodeRead[store.Fence](response.Responses[0])
 	if err != nil || current.ID == "" || current.Loss != "" {
-		return store.Generation{}, fmt.Errorf("etcd is empty, fenced or being restored, so its backup would be incomplete: %w", store.ErrHistoryLost)
+		return store.Generation{}, fmt.Errorf("etcd is empty, fenced or being restored, so its backup would be incomplete: %w",
+			store.ErrHistoryLost)
 	}
 	return current.Generation, nil
 }

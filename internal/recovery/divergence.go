@@ -38,7 +38,8 @@ func CompareHistories(ctx context.Context, first, second clientv3.KV) error {
 	for index := range members {
 		checks.Go(func() {
 			// A member that cannot apply the leader's log answers no linearizable read, so one result must suffice.
-			if results[index] = checkHistoryContained(ctx, members[index], members[1-index]); errors.Is(results[index], ErrDiverged) {
+			results[index] = checkHistoryContained(ctx, members[index], members[1-index])
+			if errors.Is(results[index], ErrDiverged) {
 				cancel()
 			}
 		})
@@ -161,7 +162,9 @@ func readMemberState(ctx context.Context, member clientv3.KV, option clientv3.Op
 			}
 		}
 		header := response.Header
-		return MemberState{ClusterID: header.ClusterId, Revision: header.Revision, MemberID: header.MemberId, Generation: keys[0], LastWriter: keys[1]}, nil
+		return MemberState{
+			ClusterID: header.ClusterId, Revision: header.Revision, MemberID: header.MemberId, Generation: keys[0], LastWriter: keys[1],
+		}, nil
 	}
 }
 

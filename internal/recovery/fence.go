@@ -107,7 +107,8 @@ func (m *Participant) guardHistory(ctx context.Context) error {
 		case <-m.etcd.CheckNeeded:
 		case <-time.After(delay):
 			// Any verified transaction is such a check, and a server sends one for each renewal of its access lease.
-			if delay = store.LeaseRenewalInterval - time.Since(m.etcd.GetVerificationTime()); delay > 0 && m.etcd.CheckHistoryIntact() == nil {
+			delay = store.LeaseRenewalInterval - time.Since(m.etcd.GetVerificationTime())
+			if delay > 0 && m.etcd.CheckHistoryIntact() == nil {
 				_ = m.etcd.DetectColdStart(ctx) // As in checkHistory.
 				m.node.SampleRoster()
 				continue

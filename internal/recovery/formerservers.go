@@ -58,7 +58,8 @@ func (r round) getReportKey(id cluster.NodeID) string {
 	return roundPrefix + r.GetRoundID() + "/reported/" + string(id)
 }
 
-// getRemovalHorizon returns the revision after which a removal counts. The ID of an earlier one may have returned in a history that etcd has lost.
+// getRemovalHorizon returns the revision after which a removal counts. The ID of an earlier one may have returned in a history that
+// etcd has lost.
 func (r round) getRemovalHorizon() int64 {
 	return max(store.GetModRevision(r.keys[store.GenerationKey]), store.GetModRevision(r.keys[store.ColdStartKey]))
 }
@@ -97,7 +98,9 @@ func (m *machine) addFormerServers(ctx context.Context, current round, servers S
 		missingKey, reportKey, removalKey := current.getMissingKey(id), current.getReportKey(id), store.RemovalPrefix+string(id)
 		isRemoved := isStored[removalKey] && id != m.self.ID // A running server has returned since its removal.
 		if !isStored[missingKey] && !isStored[reportKey] && !isRemoved {
-			conditions := []clientv3.Cmp{store.CompareRevision(missingKey, 0), store.CompareRevision(reportKey, 0), store.CompareNotChangedAfter(removalKey, stored.Revision)}
+			conditions := []clientv3.Cmp{
+				store.CompareRevision(missingKey, 0), store.CompareRevision(reportKey, 0), store.CompareNotChangedAfter(removalKey, stored.Revision),
+			}
 			writes = append(writes, clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpPut(missingKey, "")}, nil))
 		}
 	}
@@ -201,6 +204,7 @@ func (m *machine) removeFormerServer(ctx context.Context, current round, id clus
 		return m.storeReport(ctx, current, id)
 	}
 	return m.commitInFence(ctx, current, clientv3.OpTxn(registration.CompareUnchanged(), []clientv3.Op{
-		clientv3.OpDelete(store.MemberPrefix + string(id)), clientv3.OpPut(store.RemovalPrefix+string(id), ""), clientv3.OpDelete(current.getMissingKey(id)),
+		clientv3.OpDelete(store.MemberPrefix + string(id)), clientv3.OpPut(store.RemovalPrefix+string(id), ""),
+		clientv3.OpDelete(current.getMissingKey(id)),
 	}, nil))
 }

@@ -19,7 +19,8 @@ const initializationKey = store.KeyRoot + "initialization"
 var (
 	// ErrUninitialized indicates that etcd has no generation. A node without a position cannot tell
 	// whether the cluster is new or has lost its data, so only an operator may create one.
-	ErrUninitialized = errors.New("etcd is empty; run `bitlark etcd init` if this cluster is new, or `bitlark etcd restore` if it has run before")
+	ErrUninitialized = errors.New(
+		"etcd is empty; run `bitlark etcd init` if this cluster is new, or `bitlark etcd restore` if it has run before")
 	// ErrAlreadyInitialized indicates that InitializeCluster has changed nothing, because the cluster has a history.
 	ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 )
@@ -42,7 +43,8 @@ func (m *Operator) InitializeCluster(ctx context.Context, fencingDelay time.Dura
 		return err
 	}
 	isStored, err := m.etcd.ReplaceGeneration(ctx, []clientv3.Cmp{store.CompareRevision(store.KeyRoot, 0).WithPrefix()},
-		store.EncodeValue(store.Generation{ID: rand.Text()}), append(writes, clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))...)
+		store.EncodeValue(store.Generation{ID: rand.Text()}),
+		append(writes, clientv3.OpPut(initializationKey, "", clientv3.WithLease(lease.ID)))...)
 	if isStored || err != nil {
 		return err
 	}

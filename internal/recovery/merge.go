@@ -40,7 +40,8 @@ func (m *machine) mergeIfComplete(ctx context.Context, status Status) error {
 	defer m.etcd.RevokeLease(context.WithoutCancel(ctx), lease.ID)
 	merging := status.fence
 	merging.MergeID = rand.Text()
-	conditions := append(status.compareUnchanged(), store.CompareRevision(mergeLockKey, 0), store.CompareRevision(status.getMissingKey(""), 0).WithPrefix())
+	conditions := append(status.compareUnchanged(), store.CompareRevision(mergeLockKey, 0),
+		store.CompareRevision(status.getMissingKey(""), 0).WithPrefix())
 	isStarted, err := m.etcd.ReplaceGeneration(ctx, conditions, store.EncodeValue(merging),
 		clientv3.OpPut(mergeLockKey, "", clientv3.WithLease(lease.ID)), clientv3.OpDelete(restoreResultPrefix, clientv3.WithPrefix()))
 	if !isStarted {
@@ -73,12 +74,15 @@ func (m *machine) mergeReports(ctx context.Context, current round, mergingValue 
 	if err != nil {
 		return err
 	}
-	writes = append(writes, buildLargeValueWrites(restoreResultPrefix, RestoreResult{Generation: generation, AmbiguousStreams: ambiguousStreams})...)
+	writes = append(writes, buildLargeValueWrites(restoreResultPrefix, RestoreResult{
+		Generation: generation, AmbiguousStreams: ambiguousStreams,
+	})...)
 	if err := m.etcd.CommitInGeneration(ctx, mergingValue, writes); err != nil {
 		return fmt.Errorf("write the stream records: %w", err)
 	}
 	deletions := []clientv3.Op{clientv3.OpDelete(store.HorizonKey)}
-	for _, prefix := range []string{KeyPrefix, store.RepublishedPrefix, store.WriterPrefix} { // No node requires a checkpoint of an earlier generation.
+	// No node requires a checkpoint of an earlier generation.
+	for _, prefix := range []string{KeyPrefix, store.RepublishedPrefix, store.WriterPrefix} {
 		deletions = append(deletions, clientv3.OpDelete(prefix, clientv3.WithPrefix()))
 	}
 	_, err = m.etcd.ReplaceGeneration(ctx, []clientv3.Cmp{store.CompareGeneration(mergingValue)}, store.EncodeValue(generation), deletions...)

@@ -19,7 +19,8 @@ func (m *machine) fenceUnfinishedRestore(ctx context.Context) (store.Generation,
 	if err != nil {
 		return store.Generation{}, err
 	}
-	current, _ := store.DecodeRead[store.Fence](stored.Responses[0]) // An interrupted restore has left an invalid value, and no minimum number.
+	// An interrupted restore has left an invalid value, and no minimum number.
+	current, _ := store.DecodeRead[store.Fence](stored.Responses[0])
 	if current.MinNumber == 0 {
 		return current.Generation, nil
 	}
@@ -31,7 +32,8 @@ func (m *machine) fenceUnfinishedRestore(ctx context.Context) (store.Generation,
 			return current.Generation, err
 		}
 		for _, entry := range entries {
-			if id, address, _ := strings.Cut(string(entry.Key[len(prefix):]), "/"); id != string(UnknownServers) && (address != "" || name == "awaited") {
+			if id, address, _ := strings.Cut(string(entry.Key[len(prefix):]), "/"); id != string(UnknownServers) &&
+				(address != "" || name == "awaited") {
 				writes = append(writes, clientv3.OpPut(getFormerServerKey(cluster.NodeID(id), address), ""))
 			}
 		}

@@ -60,7 +60,8 @@ func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any,
 // ensureOpenFence leaves etcd in PhaseFenced or PhaseCollecting. It gives running nodes the store.DetectionTime to find a loss.
 func (m *Operator) ensureOpenFence(ctx context.Context, minNumber uint64) error {
 	for hasWaited := false; ; hasWaited = true {
-		stored, err := m.etcd.CommitUnverified(ctx, clientv3.OpGet(store.GenerationKey), clientv3.OpGet(store.LeasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
+		stored, err := m.etcd.CommitUnverified(ctx, clientv3.OpGet(store.GenerationKey),
+			clientv3.OpGet(store.LeasePrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
 		if err != nil {
 			return err
 		}

@@ -161,7 +161,8 @@ func (e fenceError) Error() string {
 		message = "etcd has lost its history and its restore has not finished"
 	}
 	if e.status.MissingCount > 0 {
-		message += "; no report from " + e.status.FormatMissingServers() + ": start each, or run `bitlark remove ID` if it has stopped permanently"
+		message += "; no report from " + e.status.FormatMissingServers() +
+			": start each, or run `bitlark remove ID` if it has stopped permanently"
 	}
 	return message
 }

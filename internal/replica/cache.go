@@ -144,7 +144,9 @@ func (c *segmentCache) mergeProof(proof segment.Proof) bool {
 	merged := c.proof
 	merged.ValidAt = timing.GetLater(merged.ValidAt, proof.ValidAt)
 	if proof.NewestNumber > merged.NewestNumber {
-		merged.NewestNumber, merged.Ended, merged.IsFinal = proof.NewestNumber, proof.Ended, proof.IsFinal
+		merged.NewestNumber = proof.NewestNumber
+		merged.Ended = proof.Ended
+		merged.IsFinal = proof.IsFinal
 	} else if proof.NewestNumber == merged.NewestNumber && proof.Ended {
 		merged.Ended, merged.IsFinal = true, merged.IsFinal || proof.IsFinal
 	}

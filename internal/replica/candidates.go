@@ -56,7 +56,8 @@ func (r *Replica) listRelays(roster *cluster.Roster, origin cluster.NodeID) []cl
 	// A gateway that the directory lists as an ordinary source gets its own source from the directory.
 	isInitialChoice := u.source == "" && !slices.Contains(u.listedSources, origin)
 	_, hasFailed := u.failedAt[origin]
-	if member, _ := roster.GetMember(origin); !member.Live || hasFailed || origin == u.source || u.isRelay || isOnlyReplica || isInitialChoice {
+	if member, _ := roster.GetMember(origin); !member.Live || hasFailed || origin == u.source || u.isRelay ||
+		isOnlyReplica || isInitialChoice {
 		return nil
 	}
 	self, _ := roster.GetMember(r.hub.options.Self)

@@ -18,10 +18,12 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 	r, now := h.lockOrigin(location, saved.RenditionRef)
 	defer r.mu.Unlock()
 	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
-	if provenAt := r.getProofTime(); r.cache.proof.NewestNumber < saved.Number && saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
+	if provenAt := r.getProofTime(); r.cache.proof.NewestNumber < saved.Number &&
+		saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
 		saved = &segment.Segment{Info: saved.Info, SavedAt: provenAt, Body: saved.Body, Parts: saved.Parts}
 	}
-	if r.addSegment(saved, now); saved.RenditionIndex == 0 {
+	r.addSegment(saved, now)
+	if saved.RenditionIndex == 0 {
 		h.warmer.sample.Store(saved)
 	}
 }

@@ -80,10 +80,13 @@ func decodeLocation(key cluster.ReplicaKey, route *replicapb.Route) cluster.Stre
 }
 
 // decodeStatus omits a proof that was computed for an earlier process of this server.
-func (h *Hub) decodeStatus(from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) status {
+func (h *Hub) decodeStatus(
+	from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time,
+) status {
 	decoded := status{isSenderSaturated: batch.Saturated}
 	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
-		if decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now); decoded.isProofEarly {
+		decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now)
+		if decoded.isProofEarly {
 			h.clock.suspensions.ConfirmStep()
 			h.getLink(from).replacePeerAnchor(now)
 		}
@@ -151,9 +154,11 @@ func decodeInfo(header *replicapb.Segment) segment.Info {
 		Duration:           time.Duration(header.DurationNanoseconds),
 		ContentType:        string(header.ContentType),
 		Timeline:           segmentpb.DecodeTimeline(header.Timeline),
-		RenditionRef:       segment.RenditionRef{Renditions: decodeRenditions(header.Renditions), RenditionIndex: int(header.RenditionIndex % segment.MaxRenditionCount)},
-		IsGap:              header.IsGap,
-		FollowsGap:         header.FollowsGap,
+		RenditionRef: segment.RenditionRef{
+			Renditions: decodeRenditions(header.Renditions), RenditionIndex: int(header.RenditionIndex % segment.MaxRenditionCount),
+		},
+		IsGap:      header.IsGap,
+		FollowsGap: header.FollowsGap,
 	}
 }
 

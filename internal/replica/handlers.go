@@ -119,7 +119,8 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 	}
 	if header.OmittedPartCount > 0 {
 		var isComplete bool
-		if body, isComplete = h.joinOmittedParts(header, body); !isComplete {
+		body, isComplete = h.joinOmittedParts(header, body)
+		if !isComplete {
 			return
 		}
 	}

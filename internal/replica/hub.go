@@ -97,7 +97,9 @@ func New(options Options) *Hub {
 	h := &Hub{
 		options: options,
 		metrics: newMetrics(options.Metrics),
-		clock:   clock{id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil))},
+		clock: clock{
+			id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil)),
+		},
 	}
 	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())

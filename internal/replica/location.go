@@ -55,7 +55,9 @@ func (r *Replica) startLocate(now time.Time) *locateCall {
 				r.applyDirectoryAnswer(location, sources, time.Now())
 			} else if errors.Is(err, cluster.ErrStreamUnknown) && r.cache.holdsLastSegment() {
 				// A retired stream has no origin that could prove that no broadcast has followed.
-				r.addProof(segment.Proof{NewestNumber: r.cache.proof.NewestNumber, Ended: true, IsFinal: true, ValidAt: r.hub.clock.convertToHubTime(now)}, time.Now())
+				r.addProof(segment.Proof{
+					NewestNumber: r.cache.proof.NewestNumber, Ended: true, IsFinal: true, ValidAt: r.hub.clock.convertToHubTime(now),
+				}, time.Now())
 			}
 		})
 	})

@@ -62,7 +62,8 @@ func (r *Replica) QueryNewestNumber(since time.Time) (number uint64, answered <-
 // requestQuery sends or schedules a query, unless one has been sent at since or later.
 func (r *Replica) requestQuery(since, now time.Time) {
 	q := &r.query
-	if q.requestedAt = timing.GetLater(q.requestedAt, since); q.isScheduled || !q.sentAt.Before(q.requestedAt) {
+	q.requestedAt = timing.GetLater(q.requestedAt, since)
+	if q.isScheduled || !q.sentAt.Before(q.requestedAt) {
 		return
 	}
 	delay := q.sentAt.Add(queryInterval).Sub(now)
@@ -90,7 +91,9 @@ func (r *Replica) sendQuery(now time.Time) {
 	sendTo := func(target cluster.NodeID, originEpoch uint64) {
 		if target != "" && target != r.hub.options.Self {
 			query := &replicapb.NewestQuery{Id: int64(now.Sub(r.hub.clock.startedAt)), OriginEpoch: originEpoch}
-			r.hub.getLink(target).sendControl(&replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_NewestQuery{NewestQuery: query}}, true)
+			r.hub.getLink(target).sendControl(&replicapb.Control{
+				Stream: string(r.key), Kind: &replicapb.Control_NewestQuery{NewestQuery: query},
+			}, true)
 			r.query.sentAt = now
 		}
 	}
@@ -166,5 +169,7 @@ func (r *Replica) recordAnswer(validAt time.Time, number uint64) {
 }
 
 func (r *Replica) expireQueries(now time.Time) {
-	r.query.relayed = slices.DeleteFunc(r.query.relayed, func(query relayedQuery) bool { return now.Sub(query.receivedAt) > timeouts.HoldTime })
+	r.query.relayed = slices.DeleteFunc(r.query.relayed, func(query relayedQuery) bool {
+		return now.Sub(query.receivedAt) > timeouts.HoldTime
+	})
 }

@@ -92,7 +92,8 @@ func (l *link) sendRemainder(key cluster.ReplicaKey, sent *segment.Segment, omit
 func (r *Replica) announceParts(changed chan struct{}, previous, next *Snapshot) {
 	var added *segment.Segment
 	if newest, before := next.GetNewest(), previous.GetNewest(); newest != nil && (before == nil || newest.Number > before.Number) {
-		if added = newest; previous.Open.GetNumber() == newest.Number {
+		added = newest
+		if previous.Open.GetNumber() == newest.Number {
 			added = &segment.Segment{SavedAt: newest.SavedAt, Body: newest.Body[min(previous.Open.Size, len(newest.Body)):]}
 		}
 	} else if next.Open != nil && next.Open != previous.Open {
@@ -104,7 +105,9 @@ func (r *Replica) announceParts(changed chan struct{}, previous, next *Snapshot)
 
 // handlePart takes the lock itself.
 func (h *Hub) handlePart(from cluster.NodeID, header *replicapb.Segment, body []byte, now time.Time) {
-	received := &segment.Part{PartInfo: decodePart(header.Part), Segment: decodeInfo(header), SavedAt: h.decodeSaveTime(header, now), Body: body}
+	received := &segment.Part{
+		PartInfo: decodePart(header.Part), Segment: decodeInfo(header), SavedAt: h.decodeSaveTime(header, now), Body: body,
+	}
 	isIntact := received.Digest == sha256.Sum256(body)
 	h.acceptPayload(from, header, isIntact, now, func(r *Replica) { r.addPart(received) })
 }
@@ -114,7 +117,8 @@ func (h *Hub) handlePart(from cluster.NodeID, header *replicapb.Segment, body []
 func (h *Hub) joinOmittedParts(header *replicapb.Segment, remainder []byte) (body []byte, isComplete bool) {
 	var held []*segment.Part
 	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
-		if held = r.cache.open.getParts(header.Number); len(held) < int(header.OmittedPartCount) && r.isStarted() {
+		held = r.cache.open.getParts(header.Number)
+		if len(held) < int(header.OmittedPartCount) && r.isStarted() {
 			_, _, _ = r.findOrFetchSegment(header.Number) // After a failure, the segment's proof replaces the source.
 		}
 	})

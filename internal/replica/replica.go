@@ -231,7 +231,10 @@ func (r *Replica) removeFromHub(now time.Time) {
 // publishSnapshot stores the state for lock-free readers. It closes Changed if isChanged is true or
 // the end has changed.
 func (r *Replica) publishSnapshot(isChanged bool) {
-	next := &Snapshot{Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.cache.segments)), Open: r.cache.open, Ended: r.hasEnded()}
+	next := &Snapshot{
+		Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.cache.segments)),
+		Open: r.cache.open, Ended: r.hasEnded(),
+	}
 	for index, retained := range r.cache.segments {
 		next.Segments[index] = retained.Segment
 		if !r.wasNewestAtResume(index) {

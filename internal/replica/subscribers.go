@@ -19,7 +19,8 @@ func (r *Replica) canServe(id cluster.NodeID) bool {
 // late. A stream's first subscriber is exempt, because it may have no other source.
 func (r *Replica) hasCapacityFor(id cluster.NodeID) bool {
 	self, _ := r.hub.options.Roster.GetRoster().GetMember(r.hub.options.Self)
-	return r.subscribers.getCount() == 0 || r.subscribers.byID[id] != nil || self.CapacityBps == 0 || r.hub.GetCopyBps()+r.location.BitrateBps <= self.CapacityBps
+	return r.subscribers.getCount() == 0 || r.subscribers.byID[id] != nil || self.CapacityBps == 0 ||
+		r.hub.GetCopyBps()+r.location.BitrateBps <= self.CapacityBps
 }
 
 func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts partPosition, now time.Time) {

@@ -29,7 +29,8 @@ func (r *Replica) FetchRendition(ctx context.Context, selector string, number ui
 	return r.readSubstitute(ctx, selector, fetched)
 }
 
-// SelectRendition returns snapshot, which is one of r, as a reader with selector sees it. It blocks, until deadline, only if that needs a substitute.
+// SelectRendition returns snapshot, which is one of r, as a reader with selector sees it.
+// It blocks, until deadline, only if that needs a substitute.
 func (r *Replica) SelectRendition(ctx context.Context, selector string, snapshot *Snapshot, deadline time.Time) (*Snapshot, error) {
 	if selector == r.selector {
 		return snapshot, nil
@@ -42,7 +43,8 @@ func (r *Replica) SelectRendition(ctx context.Context, selector string, snapshot
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	selected := *snapshot
-	if selected.Segments = slices.Clone(snapshot.Segments); isOpenOther {
+	selected.Segments = slices.Clone(snapshot.Segments)
+	if isOpenOther {
 		selected.Open = nil
 	}
 	for index, retained := range snapshot.Segments {
@@ -60,7 +62,8 @@ func (r *Replica) SelectRendition(ctx context.Context, selector string, snapshot
 func (r *Replica) readSubstitute(ctx context.Context, selector string, replaced *segment.Segment) (*segment.Segment, error) {
 	key := substituteKey{selector, replaced.Number}
 	var kept *segment.Segment
-	if r.applyUpdate(func(r *Replica) { kept = r.substitutes[key] }); kept != nil {
+	r.applyUpdate(func(r *Replica) { kept = r.substitutes[key] })
+	if kept != nil {
 		return kept, nil
 	}
 	results := r.substituteReads.DoChan(fmt.Sprint(key), func() (any, error) {
@@ -91,7 +94,11 @@ func (r *Replica) readSubstitute(ctx context.Context, selector string, replaced 
 // newGap returns the gap that the rendition of selector has in place of replaced.
 func newGap(selector string, replaced *segment.Segment) *segment.Segment {
 	gap := &segment.Segment{Info: replaced.Info, SavedAt: replaced.SavedAt}
-	gap.IsGap, gap.Size, gap.PartCount, gap.Digest, gap.Checksum = true, 0, 0, segment.Digest{}, 0
+	gap.IsGap = true
+	gap.Size = 0
+	gap.PartCount = 0
+	gap.Digest = segment.Digest{}
+	gap.Checksum = 0
 	gap.RenditionIndex, _ = gap.Renditions.FindIndex(selector)
 	return gap
 }

@@ -1,6 +1,7 @@
 package replica
 
-// GetOpenSuccessor returns Open if it directly follows the newest segment, in a running broadcast and in the same container, and otherwise nil.
+// GetOpenSuccessor returns Open if it directly follows the newest segment, in a running broadcast and in the same container, and
+// otherwise nil.
 func (s *Snapshot) GetOpenSuccessor() *OpenSegment {
 	newest := s.GetNewest()
 	if s.Open == nil || newest == nil || s.Ended || s.Open.Info.PreviousNumber != newest.Number ||

@@ -124,7 +124,9 @@ func (r *Replica) handleStatus(from cluster.NodeID, received status, now time.Ti
 	if from != u.source {
 		r.hub.sendUnsubscribe(from, r.key)
 	} else {
-		u.heardAt, u.hasAnswered, u.isSourceSaturated = now, true, received.isSenderSaturated
+		u.heardAt = now
+		u.hasAnswered = true
+		u.isSourceSaturated = received.isSenderSaturated
 		if received.hasRoute {
 			r.applyRoute(received, now)
 		}

@@ -41,7 +41,8 @@ func (h *Hub) warmGateways(now time.Time) {
 	w.roundAt = now
 	roster := h.options.Roster.GetRoster()
 	self, _ := roster.GetMember(h.options.Self)
-	byteCount := min(warmUpSegmentCount*len(sample.Body), placement.MaxWarmUpBytes, int(float64(self.CapacityBps)/8*maxWarmUpLinkTime.Seconds()))
+	byteCount := min(warmUpSegmentCount*len(sample.Body), placement.MaxWarmUpBytes,
+		int(float64(self.CapacityBps)/8*maxWarmUpLinkTime.Seconds()))
 	for _, gateway := range w.listGateways(roster, h.options.Self) {
 		link := h.getLink(gateway)
 		if now.Sub(link.keptAliveAt) >= keepAliveInterval {

@@ -4,7 +4,8 @@ import "cmp"
 
 // WithFormat returns r with the Codecs and the resolution of inspected, as far as those are known.
 func (r Rendition) WithFormat(inspected Rendition) Rendition {
-	if r.Codecs = cmp.Or(inspected.Codecs, r.Codecs); inspected.Width != 0 {
+	r.Codecs = cmp.Or(inspected.Codecs, r.Codecs)
+	if inspected.Width != 0 {
 		r.Width, r.Height = inspected.Width, inspected.Height
 	}
 	return r

@@ -45,7 +45,8 @@ func (s *Service) sendMessage(to cluster.NodeID, message *logpb.Message, payload
 		messenger = s.getSaveMessenger(message.Stream)
 	case *logpb.Message_Prepare:
 		// The copy on the save connection opens it. The other does not wait behind segment bodies.
-		if messenger = s.getSaveMessenger(message.Stream); len(payload) == 0 {
+		messenger = s.getSaveMessenger(message.Stream)
+		if len(payload) == 0 {
 			s.control.SendMessage(to, message, nil)
 		}
 	case *logpb.Message_Fetch, *logpb.Message_Fetched:

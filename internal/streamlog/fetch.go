@@ -94,16 +94,20 @@ func checkFetchedRendition(saved segment.Info, name string) error {
 	case name != "" && name != saved.GetRenditionName():
 		return api.NewUnknownRenditionProblem(http.StatusNotFound, name, saved.Renditions)
 	case saved.IsGap:
-		return api.NewProblem(http.StatusGone, api.ProblemRenditionGap, "rendition %q has a gap at segment %d", saved.GetRenditionName(), saved.Number)
+		return api.NewProblem(http.StatusGone, api.ProblemRenditionGap, "rendition %q has a gap at segment %d",
+			saved.GetRenditionName(), saved.Number)
 	}
 	return nil
 }
 
 // writeSegment returns an error only if it has not begun the response.
-func (s *Service) writeSegment(ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time) error {
+func (s *Service) writeSegment(
+	ctx context.Context, writer http.ResponseWriter, request *http.Request, saved *segment.Segment, deadline time.Time,
+) error {
 	header := writer.Header()
 	if request.PathValue("part") == "" {
-		if api.SetSegmentHeaders(header, saved.Info); len(saved.Body) != saved.Size {
+		api.SetSegmentHeaders(header, saved.Info)
+		if len(saved.Body) != saved.Size {
 			header.Del(api.HeaderDigest)
 		}
 	} else {

@@ -89,7 +89,8 @@ func (m *fetchMemory) selectVictim(requester *fetchReservation, addedBytes int64
 		if remainingBytes := client.usedBytes - oldest.byteCount; remainingBytes >= largestBytes {
 			victim, largestBytes = oldest, remainingBytes
 		}
-		if time.Since(oldest.reservedAt) > slowFetchAge && oldest != requester && (slowest == nil || oldest.reservedAt.Before(slowest.reservedAt)) {
+		if time.Since(oldest.reservedAt) > slowFetchAge && oldest != requester &&
+			(slowest == nil || oldest.reservedAt.Before(slowest.reservedAt)) {
 			slowest = oldest
 		}
 	}
@@ -110,11 +111,13 @@ func (m *fetchMemory) resizeReservation(resized *fetchReservation, byteCount int
 	}
 	client.usedBytes += byteCount - resized.byteCount
 	m.freeBytes -= byteCount - resized.byteCount
-	if resized.byteCount = byteCount; byteCount > 0 {
+	resized.byteCount = byteCount
+	if byteCount > 0 {
 		return
 	}
 	client.reservations.Remove(resized.element)
-	if resized.element = nil; client.usedBytes == 0 {
+	resized.element = nil
+	if client.usedBytes == 0 {
 		delete(m.clients, resized.address)
 	}
 }

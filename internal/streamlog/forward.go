@@ -175,7 +175,7 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 		if !isNewOwner(newest) && newest.GetOwner() == "" && time.Since(askedAt) < askedAt.Sub(startedAt) {
 			continue
 		}
-		// In a shortage every owner is slow, and these calls would take the CPU time of the saves.
+		// Under CPU saturation every owner is slow, and these calls would take the CPU time of the saves.
 		if !isNewOwner(newest) && s.options.IsSaturated() && time.Since(askedAt) < queueTimeout {
 			continue
 		}
@@ -189,7 +189,8 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 			described := s.describeStream(ctx, newest.Backup, request)
 			isBackupInformed = described.GetRoute().GetEpoch() >= newest.Epoch
 			newest = s.getKnownRoute(stream)
-			if described == nil && !isNewOwner(newest) && newest.Owner != string(s.options.Self.ID) && !s.options.IsSaturated() && s.findRelay(ctx, stream, newest) {
+			if described == nil && !isNewOwner(newest) && newest.Owner != string(s.options.Self.ID) &&
+				!s.options.IsSaturated() && s.findRelay(ctx, stream, newest) {
 				return newest
 			}
 		}

@@ -76,7 +76,9 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 		},
 	}
 	if part := request.Part; part != nil {
-		queued.Part = &ingest.PartUpload{Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
+		queued.Part = &ingest.PartUpload{
+			Index: int(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity,
+		}
 	} else {
 		queued.Checksum = segment.ComputeChecksum(queued.Body, queued.Digest)
 	}
@@ -125,7 +127,8 @@ func decodeRequestKind(request *logpb.SubmitRequest) ownership.RequestKind {
 // recordSegment reports to the stream's health that upload has completed its segment.
 func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outcome) {
 	if whole := outcome.Whole; whole != nil {
-		if upload.Body, upload.Duration = whole.Body, whole.Duration; upload.Rendition != "" {
+		upload.Body, upload.Duration = whole.Body, whole.Duration
+		if upload.Rendition != "" {
 			s.options.Uploads.RecordRendition(upload.Stream, whole.Info, whole.Body)
 		}
 	}
@@ -139,7 +142,8 @@ func (s *Service) recordSegment(upload ownership.Request, outcome ownership.Outc
 	saved.Info = segment.Info{Number: outcome.Number, Size: len(upload.Body), Duration: upload.Duration}
 	// A restore may have lost the record of a broadcast that continues at its minimum number.
 	minNumber := s.options.Metadata.GetPosition().Generation.MinNumber
-	if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID && (minNumber == 0 || saved.Number != minNumber+1) {
+	if record := outcome.Record; saved.Number == record.FirstNumber && record.Tail.BroadcastID != saved.BroadcastID &&
+		(minNumber == 0 || saved.Number != minNumber+1) {
 		s.options.Uploads.RecordBroadcastStart(upload.Stream, saved)
 	}
 	s.options.Uploads.RecordSave(upload.Stream, saved, outcome.Record.Tail, upload.UnusedIndexCount)
@@ -159,7 +163,9 @@ func (s *Service) cancelStart(stream, broadcastID string) {
 	})
 }
 
-func (h localHolder) DescribeStream(ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption) (*logpb.DescribeResponse, error) {
+func (h localHolder) DescribeStream(
+	ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption,
+) (*logpb.DescribeResponse, error) {
 	response := &logpb.DescribeResponse{}
 	h.service.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
@@ -234,7 +240,9 @@ func (s *Service) attachBody(ctx context.Context, request *logpb.ReadRequest, re
 }
 
 func getTarget(request *logpb.ReadRequest) ownership.Target {
-	return ownership.Target{Number: request.Number, Rendition: request.Rendition, PartIndex: int(request.GetPartIndex()), IsPart: request.PartIndex != nil}
+	return ownership.Target{
+		Number: request.Number, Rendition: request.Rendition, PartIndex: int(request.GetPartIndex()), IsPart: request.PartIndex != nil,
+	}
 }
 
 // holderServer serves localHolder to other servers.
@@ -289,7 +297,8 @@ func (h holderServer) ReadSegment(ctx context.Context, request *logpb.ReadReques
 	switch {
 	case size == 0:
 	case s.options.MayBeTakenDown != nil && s.options.MayBeTakenDown(request.Number): // A caller with an empty disk awaits no former server.
-		return nil, fmt.Errorf("server %s is recovering, and cannot tell whether segment %d of stream %q is taken down", s.options.Self.ID, request.Number, request.Stream)
+		return nil, fmt.Errorf("server %s is recovering, and cannot tell whether segment %d of stream %q is taken down",
+			s.options.Self.ID, request.Number, request.Stream)
 	case request.LowPriority:
 		if err := s.options.Egress.AcquireGrant(ctx, egress.ClassWindow, size, getGrantDeadline(ctx)); err != nil {
 			return nil, err

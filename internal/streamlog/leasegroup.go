@@ -54,7 +54,9 @@ func (a *leaseAnswers) addAnswer(stream string, sender metadata.Holder, answer a
 		return access.Lease{}
 	}
 	group.byMember[sender] = answer
-	policy := access.Policy{TakedownEpoch: group.Record.TakedownEpoch, TakenDownThrough: group.Record.TakenDownThrough, Access: group.Record.Access}
+	policy := access.Policy{
+		TakedownEpoch: group.Record.TakedownEpoch, TakenDownThrough: group.Record.TakenDownThrough, Access: group.Record.Access,
+	}
 	var newestFirst []time.Time
 	for _, known := range group.byMember {
 		newestFirst = append(newestFirst, known.IssuedAt)
@@ -110,7 +112,8 @@ func (s *Service) handleLeaseAnswer(from cluster.NodeID, answer *logpb.LeaseAnsw
 	if cluster.BootID(answer.Request.GetBootId()) != s.options.Self.BootID {
 		return
 	}
-	sender, sentAt := metadata.Holder{ID: from, BootID: cluster.BootID(answer.BootId)}, s.startedAt.Add(time.Duration(answer.Request.SentNanos))
+	sender, sentAt := metadata.Holder{ID: from, BootID: cluster.BootID(answer.BootId)},
+		s.startedAt.Add(time.Duration(answer.Request.SentNanos))
 	for _, stream := range answer.Request.Streams {
 		received := access.Lease{IssuedAt: sentAt, Policy: access.DecodePolicy(answer.Policies[stream])}
 		s.options.Leases.AddLease(stream, s.leaseAnswers.addAnswer(stream, sender, received))

@@ -18,7 +18,8 @@ func (s *Service) ListPlayableWindow(ctx context.Context, stream, selector strin
 	s.requestLease(ctx, stream)
 	listing := decodeListing(response)
 	listing.IsComplete = listing.IsComplete && !response.HasUnresolvedRange
-	for index := 1; index < len(listing.Segments); index++ { // The first segment after a forced failover was saved without knowledge of its predecessor.
+	// The first segment after a forced failover was saved without knowledge of its predecessor.
+	for index := 1; index < len(listing.Segments); index++ {
 		listing.Segments[index].PreviousNumber = max(listing.Segments[index].PreviousNumber, listing.Segments[index-1].Number)
 	}
 	listing.Segments = slices.DeleteFunc(listing.Segments, func(info segment.Info) bool { return s.isTakenDown(stream, info.Number) })

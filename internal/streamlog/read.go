@@ -105,7 +105,8 @@ func (s *Service) readSegment(ctx context.Context, request *logpb.ReadRequest) (
 		servers := append(s.listReadSources(route), "")
 		mayAnswer := func(id string) bool { return (inFlight[id] || !asked[id]) && s.isInOwnRegion(id) }
 		if time.Since(startedAt) >= readHedgeDelay && s.options.Locator.IsIsolated() && !slices.ContainsFunc(servers, mayAnswer) {
-			return nil, fmt.Errorf("region %q is cut off, and none of its servers has segment %d of stream %q", s.options.Self.Region, request.Number, request.Stream)
+			return nil, fmt.Errorf("region %q is cut off, and none of its servers has segment %d of stream %q",
+				s.options.Self.Region, request.Number, request.Stream)
 		}
 		if index := slices.IndexFunc(servers, func(id string) bool { return !asked[id] && !inFlight[id] }); index >= 0 {
 			server, isRetry := servers[index], round > 0
@@ -172,7 +173,8 @@ func (s *Service) askForSegment(ctx context.Context, server string, request *log
 	record, err := s.lookUpRecord(ctx, request.Stream)
 	mayBeInterimCopy := isRetry && err == nil && ownership.ClassifyTarget(record, getTarget(request)) == nil
 	if mayBeRetained || mayBeInterimCopy || errors.Is(err, metadata.ErrHistoryLost) {
-		if answer.response = s.readByHints(ctx, request); answer.response != nil {
+		answer.response = s.readByHints(ctx, request)
+		if answer.response != nil {
 			return answer
 		}
 	}

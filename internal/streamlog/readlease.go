@@ -22,7 +22,9 @@ func (s *Service) callReadSegment(ctx context.Context, id string, request *logpb
 	sentAt := time.Now()
 	response, _ := callHolder(ctx, s.holders, id, holder.ReadSegment, request) // An error means no answer.
 	if lease := response.GetLease(); lease != nil {
-		s.options.Leases.AddLease(request.Stream, access.Lease{IssuedAt: sentAt.Add(-time.Duration(lease.AgeNanos)), Policy: access.DecodePolicy(lease.Policy)})
+		s.options.Leases.AddLease(request.Stream, access.Lease{
+			IssuedAt: sentAt.Add(-time.Duration(lease.AgeNanos)), Policy: access.DecodePolicy(lease.Policy),
+		})
 	}
 	return response
 }
@@ -39,7 +41,8 @@ func (s *Service) requestLease(ctx context.Context, stream string) {
 	var calls sync.WaitGroup
 	for _, id := range s.listReadSources(s.getKnownRoute(stream)) {
 		calls.Go(func() {
-			if s.callReadSegment(ctx, id, &logpb.ReadRequest{Stream: stream}); hasLease() {
+			s.callReadSegment(ctx, id, &logpb.ReadRequest{Stream: stream})
+			if hasLease() {
 				cancel()
 			}
 		})

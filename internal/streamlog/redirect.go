@@ -28,7 +28,8 @@ func (s *Service) startHolderSearch(ctx context.Context, request *logpb.ReadRequ
 			if id == string(s.options.Self.ID) && described.GetMissingCount() == 0 {
 				return
 			}
-			if member, _ := s.options.Metadata.GetRoster().GetMember(cluster.NodeID(id)); described.GetCurrent() && described.MissingCount == 0 && !member.CertificateUnusable {
+			if member, _ := s.options.Metadata.GetRoster().GetMember(cluster.NodeID(id)); described.GetCurrent() &&
+				described.MissingCount == 0 && !member.CertificateUnusable {
 				publicURL = member.PublicURL
 				return
 			}

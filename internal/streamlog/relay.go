@@ -61,9 +61,11 @@ func (s *Service) findRelay(ctx context.Context, stream string, route *logpb.Rou
 	relays := make([]string, min(len(regions), maxRelayCandidates))
 	var probes sync.WaitGroup
 	for index := range relays {
-		candidate := selectServer(roster.ListMembers(cluster.RoleServer, regions[index]), stream, s.options.Self.ID, cluster.NodeID(route.Owner), cluster.NodeID(route.Backup))
+		candidate := selectServer(roster.ListMembers(cluster.RoleServer, regions[index]), stream,
+			s.options.Self.ID, cluster.NodeID(route.Owner), cluster.NodeID(route.Backup))
 		probes.Go(func() {
-			if candidate.ID != "" && s.describeStream(ctx, string(candidate.ID), &logpb.DescribeRequest{Stream: stream, RelayTarget: route.Owner}) != nil {
+			if candidate.ID != "" && s.describeStream(ctx, string(candidate.ID),
+				&logpb.DescribeRequest{Stream: stream, RelayTarget: route.Owner}) != nil {
 				relays[index] = string(candidate.ID)
 			}
 		})

@@ -55,10 +55,12 @@ func (s *Service) findRetainers(ctx context.Context, stream string) map[string][
 	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { ranking = node.RankRetainers(stream) })
 	for _, id := range ranking {
 		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
-		response, _ := callHolder(ctx, s.holders, string(id), holder.RetainSegment, &logpb.RetainRequest{Stream: stream}) // An error means no answer.
+		// An error means no answer.
+		response, _ := callHolder(ctx, s.holders, string(id), holder.RetainSegment, &logpb.RetainRequest{Stream: stream})
 		cancel()
 		if response.GetIsAccepting() {
-			if retainers[string(id)] = response.Numbers; len(retainers) == 2 {
+			retainers[string(id)] = response.Numbers
+			if len(retainers) == 2 {
 				break
 			}
 		}
@@ -88,6 +90,8 @@ func (s *Service) copySegment(ctx context.Context, id, stream string, header met
 		return nil
 	}
 	s.metrics.repairBytes.Add(float64(len(body)))
-	_, err := callHolder(ctx, s.holders, id, holder.RetainSegment, &logpb.RetainRequest{Stream: stream, Segment: logpb.EncodeSegment(header), Body: body})
+	_, err := callHolder(ctx, s.holders, id, holder.RetainSegment, &logpb.RetainRequest{
+		Stream: stream, Segment: logpb.EncodeSegment(header), Body: body,
+	})
 	return err
 }

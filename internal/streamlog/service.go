@@ -195,7 +195,8 @@ func New(options Options) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	minNumber := s.options.Metadata.GetPosition().Generation.MinNumber
 	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) {
-		if node.EnterGeneration(minNumber); s.options.Metadata.CheckHistoryIntact() == nil {
+		node.EnterGeneration(minNumber)
+		if s.options.Metadata.CheckHistoryIntact() == nil {
 			s.unconfirmedRecords = nil
 		}
 	})

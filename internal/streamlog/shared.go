@@ -69,7 +69,8 @@ func (s *sharedSegments) useSegment(
 	s.mu.Lock()
 	shared := s.entries[key]
 	// The read of another address may be waiting for memory that the caller would get.
-	isJoined := shared != nil && shared.retained.Err() == nil && (shared.reservation.address == address || s.memory.isReserved(&shared.reservation))
+	isJoined := shared != nil && shared.retained.Err() == nil &&
+		(shared.reservation.address == address || s.memory.isReserved(&shared.reservation))
 	if !isJoined {
 		shared = newSharedSegment(address)
 		s.entries[key] = shared
@@ -103,7 +104,9 @@ func (s *sharedSegments) useSegment(
 	return use(shared.retained, shared.segment)
 }
 
-func (s *sharedSegments) readSegment(ctx context.Context, shared *sharedSegment, read func(context.Context) (*segment.Segment, error)) error {
+func (s *sharedSegments) readSegment(
+	ctx context.Context, shared *sharedSegment, read func(context.Context) (*segment.Segment, error),
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(shared.retained, cancel)()
@@ -131,7 +134,8 @@ func (s *sharedSegments) forgetSegment(key segmentKey, shared *sharedSegment) {
 func (s *sharedSegments) releaseSegment(key segmentKey, shared *sharedSegment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if shared.referenceCount--; shared.referenceCount == 0 {
+	shared.referenceCount--
+	if shared.referenceCount == 0 {
 		s.memory.tryReserve(&shared.reservation, 0)
 		if s.entries[key] == shared {
 			delete(s.entries, key)

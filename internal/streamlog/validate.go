@@ -28,7 +28,8 @@ func newSubmitRequest(stream, key, broadcastID string) (*logpb.SubmitRequest, er
 		return nil, api.NewInvalidKeyProblem(stream)
 	}
 	if broadcastID == "" || !isPrintable(broadcastID, maxBroadcastIDBytes) {
-		return nil, api.NewInvalidRequest("broadcast ID has %d bytes, expected 1 to %d printable ASCII characters", len(broadcastID), maxBroadcastIDBytes)
+		return nil, api.NewInvalidRequest("broadcast ID has %d bytes, expected 1 to %d printable ASCII characters",
+			len(broadcastID), maxBroadcastIDBytes)
 	}
 	return &logpb.SubmitRequest{Stream: stream, Key: []byte(key), BroadcastId: broadcastID}, nil
 }
@@ -59,13 +60,16 @@ func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, 
 		return nil, api.NewInvalidRequest("declared bitrate is %d bit/s, expected 1 to %d", upload.BitrateBps, s.options.MaxBitrateBps)
 	}
 	if !isPrintable(upload.ContentType, maxContentTypeBytes) {
-		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters", len(upload.ContentType), maxContentTypeBytes)
+		return nil, api.NewInvalidRequest("content type has %d bytes, expected at most %d printable ASCII characters",
+			len(upload.ContentType), maxContentTypeBytes)
 	}
 	if part := upload.Part; part != nil {
 		if err := validatePart(*part, upload.Duration); err != nil {
 			return nil, err
 		}
-		request.Part = &logpb.PartUpload{Index: uint32(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity}
+		request.Part = &logpb.PartUpload{
+			Index: uint32(part.Index), IsIndependent: part.IsIndependent, IsLast: part.IsLast, Discontinuity: part.Discontinuity,
+		}
 	}
 	request.Index, request.UnusedIndexCount, request.DurationNanos = upload.Index, upload.UnusedIndexCount, int64(duration)
 	request.BitrateBps, request.Renditions, request.Rendition = upload.BitrateBps, upload.Renditions.String(), upload.Rendition
@@ -77,13 +81,15 @@ func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, 
 func (s *Service) validateRenditions(upload ingest.Upload) error {
 	switch _, found := upload.Renditions.FindIndex(upload.Rendition); {
 	case upload.Renditions.IsZero() && upload.Rendition != "":
-		return api.NewInvalidRequest("the upload of rendition %.40q has no %s, expected the list of all renditions", upload.Rendition, api.HeaderRenditions)
+		return api.NewInvalidRequest("the upload of rendition %.40q has no %s, expected the list of all renditions",
+			upload.Rendition, api.HeaderRenditions)
 	case !upload.Renditions.IsZero() && !found:
 		return api.NewUnknownRenditionProblem(http.StatusBadRequest, upload.Rendition, upload.Renditions)
 	}
 	for _, rendition := range upload.Renditions.ListRenditions() {
 		if rendition.BitrateBps > s.options.MaxBitrateBps {
-			return api.NewInvalidRequest("declared bitrate of rendition %q is %d bit/s, expected 1 to %d", rendition.Name, rendition.BitrateBps, s.options.MaxBitrateBps)
+			return api.NewInvalidRequest("declared bitrate of rendition %q is %d bit/s, expected 1 to %d",
+				rendition.Name, rendition.BitrateBps, s.options.MaxBitrateBps)
 		}
 	}
 	return nil

@@ -32,7 +32,9 @@ func (p *Policy) MergeSecrets(policy access.Policy) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.declarations.mergeDeclaration(newestSecretsKey, cluster.PrivacySettings{DeclaredAt: policy.SecretsVersion, SealedSecrets: policy.SealedSecrets})
+	p.declarations.mergeDeclaration(newestSecretsKey, cluster.PrivacySettings{
+		DeclaredAt: policy.SecretsVersion, SealedSecrets: policy.SealedSecrets,
+	})
 	p.updateRules()
 }
 
@@ -40,5 +42,7 @@ func (p *Policy) MergeSecrets(policy access.Policy) {
 func (p *Policy) IsConfirmedBy(member cluster.Member) bool {
 	summary, _ := make(declarationTable).mergeSummary(member.PrivacySummary) // An invalid summary confirms nothing.
 	confirmed := summary.listPatterns()
-	return !slices.ContainsFunc(p.getRules().declarations.listPatterns(), func(pattern string) bool { return !slices.Contains(confirmed, pattern) })
+	return !slices.ContainsFunc(p.getRules().declarations.listPatterns(), func(pattern string) bool {
+		return !slices.Contains(confirmed, pattern)
+	})
 }

@@ -123,7 +123,8 @@ func (p *Policy) updateRules() {
 }
 
 func listMembers(roster *cluster.Roster) []cluster.Member {
-	return slices.Concat(roster.ListMembers(cluster.RoleDirectory, cluster.AllRegions), roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
+	return slices.Concat(roster.ListMembers(cluster.RoleDirectory, cluster.AllRegions),
+		roster.ListMembers(cluster.RoleServer, cluster.AllRegions))
 }
 
 // mergeMembers merges the summaries first, so that a node's own record supersedes what others say of it. It
@@ -136,7 +137,8 @@ func (p *Policy) mergeMembers(members []cluster.Member) (summaries []declaration
 		}
 		isMerged[member.PrivacySummary] = true
 		summary, err := p.declarations.mergeSummary(member.PrivacySummary)
-		if summaries = append(summaries, summary); err != nil {
+		summaries = append(summaries, summary)
+		if err != nil {
 			p.options.Logger.Error("a member's summary of private streams is invalid", "member", member.ID, "error", err)
 		}
 	}
@@ -175,7 +177,9 @@ func (p *Policy) forgetRemovedNodes(roster *cluster.Roster, members []cluster.Me
 	for _, id := range p.declarations.listDeclaringNodes() {
 		_, isMember := roster.GetMember(id)
 		declared := p.declarations[id]
-		if !isMember && id != p.options.Self.ID && !slices.ContainsFunc(strings.Fields(declared.Patterns), func(pattern string) bool { return !isRegistered[pattern] }) {
+		if !isMember && id != p.options.Self.ID && !slices.ContainsFunc(strings.Fields(declared.Patterns), func(pattern string) bool {
+			return !isRegistered[pattern]
+		}) {
 			p.declarations[id] = cluster.PrivacySettings{DeclaredAt: declared.DeclaredAt}
 		}
 	}

@@ -42,5 +42,6 @@ func (s *Signer) LimitStartOutage(startedAt time.Time) {
 
 func (s *Signer) hasExpired(expiresAt, now time.Time) bool {
 	last := s.outage.Load()
-	return s.origin.getEarlierReading(now).After(expiresAt) && (!last.isRecent(now) || s.origin.getEarlierReading(last.startedAt).After(expiresAt))
+	return s.origin.getEarlierReading(now).After(expiresAt) &&
+		(!last.isRecent(now) || s.origin.getEarlierReading(last.startedAt).After(expiresAt))
 }

@@ -41,7 +41,8 @@ func (t AddressTable) GetUsage(address netip.Addr) AddressUsage { return t[GetAd
 // AddUsage adds to the usage of address. Negative values release.
 func (t AddressTable) AddUsage(address netip.Addr, slotCount int, reservedBps int64) {
 	key := GetAddressKey(address)
-	if usage := (AddressUsage{t[key].SlotCount + slotCount, t[key].ReservedBps + reservedBps}); key.IsValid() && (usage.SlotCount > 0 || usage.ReservedBps > 0) {
+	if usage := (AddressUsage{t[key].SlotCount + slotCount, t[key].ReservedBps + reservedBps}); key.IsValid() &&
+		(usage.SlotCount > 0 || usage.ReservedBps > 0) {
 		t[key] = usage
 	} else {
 		delete(t, key)
@@ -50,7 +51,8 @@ func (t AddressTable) AddUsage(address netip.Addr, slotCount int, reservedBps in
 
 // GetAddressKey returns the same value for the addresses that count as one client, and the zero value for loopback.
 func GetAddressKey(address netip.Addr) netip.Addr {
-	switch address = address.Unmap(); {
+	address = address.Unmap()
+	switch {
 	case address.IsLoopback():
 		return netip.Addr{}
 	case address.Is6():

@@ -29,7 +29,8 @@ type cpuLimit struct {
 
 // SetSaturated records whether the server lacks CPU time. It then accepts only displaced viewers.
 func (b *Budget) SetSaturated(isSaturated bool) {
-	if b.cpu.isSaturated = isSaturated; !isSaturated {
+	b.cpu.isSaturated = isSaturated
+	if !isSaturated {
 		b.cpu = cpuLimit{}
 	}
 }
@@ -76,7 +77,8 @@ type moveLimit struct {
 
 // ObserveCongestion must be called twice a second. isCongested is true if handshakes have had to wait for CPU time.
 func (b *Budget) ObserveCongestion(isCongested bool) {
-	if b.moves.admittedCount, b.moves.maxCount = 0, b.moves.maxCount+1; isCongested {
+	b.moves.admittedCount, b.moves.maxCount = 0, b.moves.maxCount+1
+	if isCongested {
 		b.moves = moveLimit{wasCongested: true}
 	}
 }

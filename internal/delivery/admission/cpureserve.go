@@ -45,5 +45,6 @@ func (b *Budget) ObserveCPUUse(now time.Time, sample CPUSample) {
 		r.samples = r.samples[1:]
 	}
 	elapsed := now.Sub(r.samples[0].at)
-	r.isReached = elapsed >= minAge && float64(usedTime-r.samples[0].usedTime) > maxSteadyCPUShare*float64(elapsed)*float64(sample.ProcessorCount)
+	r.isReached = elapsed >= minAge &&
+		float64(usedTime-r.samples[0].usedTime) > maxSteadyCPUShare*float64(elapsed)*float64(sample.ProcessorCount)
 }

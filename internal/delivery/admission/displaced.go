@@ -74,6 +74,10 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.updatedAt.IsZero() {
 		decay = 1
 	}
-	d.recentBps, d.lastBps, d.recentNewBps = d.recentBps*decay, d.lastBps*decay, d.recentNewBps*decay
-	d.hasAsked, d.wasRefused, d.updatedAt = false, false, now
+	d.recentBps = d.recentBps * decay
+	d.lastBps = d.lastBps * decay
+	d.recentNewBps = d.recentNewBps * decay
+	d.hasAsked = false
+	d.wasRefused = false
+	d.updatedAt = now
 }

@@ -57,7 +57,8 @@ func (l *Lease) GetRequestCount() int { return l.requestCount }
 
 // BeginRequest records a request of the viewer. It returns the server to redirect it to, or "".
 func (l *Lease) BeginRequest(now time.Time) (moveTarget cluster.NodeID) {
-	if l.requestCount++; l.state == LeaseReserved {
+	l.requestCount++
+	if l.state == LeaseReserved {
 		l.state = LeaseActive
 	}
 	return l.GetMoveTarget(now)
@@ -74,14 +75,16 @@ func (l *Lease) GetMoveTarget(now time.Time) cluster.NodeID {
 // BeginReservation records another server's request for this slot. It cancels a move, whose target
 // may be the server that the viewer is about to leave.
 func (l *Lease) BeginReservation() {
-	if l.requestCount++; l.state != LeaseTentative {
+	l.requestCount++
+	if l.state != LeaseTentative {
 		l.state = LeaseReserved
 	}
 }
 
 // CommitState makes a tentative lease outlive its requests, in state LeaseActive or LeaseReserved.
 func (l *Lease) CommitState(state LeaseState) (wasTentative bool) {
-	if wasTentative = l.state == LeaseTentative; wasTentative {
+	wasTentative = l.state == LeaseTentative
+	if wasTentative {
 		l.state = state
 	}
 	return wasTentative

@@ -39,7 +39,8 @@ func (b *Budget) ObserveRepair(now time.Time, sample RepairSample) {
 		*late = lateRepair{startedAt: now, startBytes: sample.SentBytes}
 		return
 	}
-	if late.sampleCount++; sample.IsWaiting {
+	late.sampleCount++
+	if sample.IsWaiting {
 		late.waitingCount++
 	}
 	elapsed := now.Sub(late.startedAt)

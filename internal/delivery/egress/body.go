@@ -71,7 +71,8 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		if !transfer.ExpiresAt.IsZero() && time.Until(transfer.ExpiresAt) < 0 {
 			return false
 		}
-		if transfer.ExpiresAt = (time.Time{}); transfer.PrepareHeaders != nil {
+		transfer.ExpiresAt = (time.Time{})
+		if transfer.PrepareHeaders != nil {
 			transfer.Deadline, transfer.PrepareHeaders = transfer.PrepareHeaders(latestStart), nil
 		}
 		return true
@@ -113,7 +114,8 @@ func (s *Scheduler) WriteTransfer(ctx context.Context, writer http.ResponseWrite
 		if err := httpserver.WriteShared(writer, chunk); err != nil {
 			return fmt.Errorf("write %d body bytes: %w", len(chunk), err)
 		}
-		if body = body[len(chunk):]; len(body) == 0 && transfer.IsPart {
+		body = body[len(chunk):]
+		if len(body) == 0 && transfer.IsPart {
 			return controller.Flush()
 		} else if len(body) == 0 {
 			return nil

@@ -19,7 +19,8 @@ func (s *Scheduler) ReserveBurstTime(bytes int) bool {
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
 	// An empty queue shows nothing before the link can have sent the burst: its bodies may not be queued yet.
-	if s.queue.limitCredit(now); s.queue.idleAt >= s.burstUsage.grantedAt+s.burstUsage.linkTime {
+	s.queue.limitCredit(now)
+	if s.queue.idleAt >= s.burstUsage.grantedAt+s.burstUsage.linkTime {
 		s.burstUsage = burstUsage{}
 	}
 	linkTime := s.burstUsage.linkTime + s.queue.computeLinkTime(bytes)

@@ -20,10 +20,12 @@ func newMetrics(registerer prometheus.Registerer, countWaiters func(Class) int) 
 	factory := promauto.With(registerer)
 	labels := []string{"class"}
 	bytes := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "bitlark_egress_bytes_total", Help: "Payload bytes whose transfer has started, by class: copy, first, live, catch_up, window or repair.",
+		Name: "bitlark_egress_bytes_total",
+		Help: "Payload bytes whose transfer has started, by class: copy, first, live, catch_up, window or repair.",
 	}, labels)
 	overdueCount := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "bitlark_egress_overdue_total", Help: "Transfers that found no link time before their deadline. For the class live, the link is overcommitted.",
+		Name: "bitlark_egress_overdue_total",
+		Help: "Transfers that found no link time before their deadline. For the class live, the link is overcommitted.",
 	}, labels)
 	waitSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "bitlark_egress_wait_seconds", Help: "Time that a transfer waited for link time.",

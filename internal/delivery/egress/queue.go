@@ -105,7 +105,8 @@ func (q *Queue[T]) SetReservedRates(liveBps, repairBps int64) {
 // Viewers are not counted, because a late repair evicts them.
 func (q *Queue[T]) SetRequiredRates(now time.Duration, copyBps, repairBps int64) {
 	previousShare, elapsed := q.newWindowShare, now-q.requiredRatesSetAt
-	if q.requiredRatesSetAt = now; repairBps == 0 {
+	q.requiredRatesSetAt = now
+	if repairBps == 0 {
 		q.newWindowShare, q.newWindowReadyAt = pacingShare, 0
 		return
 	}
@@ -234,7 +235,8 @@ func (q *Queue[T]) Pop(now time.Duration) (Grant[T], bool) {
 // PopItem is Pop for one transfer of item, whatever its position. It returns false unless item is
 // waiting, and is overdue or the link is free.
 func (q *Queue[T]) PopItem(now time.Duration, item *Item[T]) (Grant[T], bool) {
-	if q.limitCredit(now); item.Count == 0 || now < min(item.Deadline, q.linkReadyAt) {
+	q.limitCredit(now)
+	if item.Count == 0 || now < min(item.Deadline, q.linkReadyAt) {
 		return Grant[T]{}, false
 	}
 	return q.grantItem(now, item, 1), true
@@ -311,11 +313,13 @@ func (q *Queue[T]) grantItem(now time.Duration, item *Item[T], count int) Grant[
 	if !grant.IsExpired() {
 		q.debitLink(now, q.computeLinkTime(item.Bytes)*time.Duration(count))
 		if item.Class == ClassRepair && q.repairLimitBps > 0 {
-			q.repairReadyAt = max(q.repairReadyAt, now-MaxPopDelay) + time.Duration(8*float64(item.Bytes)/float64(q.repairLimitBps)*float64(time.Second))
+			q.repairReadyAt = max(q.repairReadyAt, now-MaxPopDelay) +
+				time.Duration(8*float64(item.Bytes)/float64(q.repairLimitBps)*float64(time.Second))
 		}
 	}
 	q.waitingBytes[item.Class] -= item.Bytes * count
-	if item.Count -= count; item.Count == 0 {
+	item.Count -= count
+	if item.Count == 0 {
 		q.RemoveItem(item)
 	}
 	return grant
@@ -328,7 +332,8 @@ func (g Grant[T]) IsExpired() bool { return g.Overdue && g.Item.Class >= ClassCa
 // larger, so that a late timer costs no throughput.
 func (q *Queue[T]) limitCredit(now time.Duration) {
 	credit := MaxPopDelay
-	if q.itemCount == 0 || q.getReadyTime(ClassRepair) > now && q.itemCount == q.CountItems(ClassRepair) { // A paced repair leaves the link idle.
+	if q.itemCount == 0 || q.getReadyTime(ClassRepair) > now && q.itemCount == q.CountItems(ClassRepair) {
+		// A paced repair leaves the link idle.
 		credit, q.idleAt = idleBurst, now
 	}
 	q.linkReadyAt = max(q.linkReadyAt, now-credit)

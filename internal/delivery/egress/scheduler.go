@@ -154,7 +154,8 @@ func (s *Scheduler) waitForGrant(ctx context.Context, transfer Transfer, bytes i
 	if errors.Is(err, errNoGrant) {
 		flush()
 		transfer.RefuseAt = time.Time{}
-		transfer.isContinuation, transfer.Deadline = transfer.Class != ClassFirst, timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence))
+		transfer.isContinuation = transfer.Class != ClassFirst
+		transfer.Deadline = timing.GetEarlier(transfer.Deadline, time.Now().Add(maxSilence))
 		return s.waitForLink(ctx, transfer, bytes, transfer.Deadline)
 	}
 	return err

@@ -97,7 +97,8 @@ func (s *Scheduler) StartWait(w *Waiter, resumer httpserver.Resumer, wait Wait) 
 	w.resumer, w.grantFrom, w.timeout.Deadline = resumer, math.MaxInt64, wait.Deadline.Sub(s.origin)
 	w.maxGrantBytes = cmp.Or(wait.MaxGrantBytes, math.MaxInt)
 	w.expiry.Deadline, w.expiryOutcome = w.timeout.Deadline, errNoGrant
-	if s.addTimeout(w, wait.CanDefer); wait.NeedsGrant && (!s.fairShare || wait.Pending != nil) {
+	s.addTimeout(w, wait.CanDefer)
+	if wait.NeedsGrant && (!s.fairShare || wait.Pending != nil) {
 		w.grantFrom = wait.GrantFrom.Sub(s.origin)
 	}
 	if wait.Pending != nil || notify.IsClosed(wait.Changed) {
@@ -139,7 +140,8 @@ func (s *Scheduler) ResumeWaiters(changed <-chan struct{}, added *segment.Segmen
 
 // applyChange queues the transfer of added for w, or else makes its timeout due. It requires s.mu.
 func (s *Scheduler) applyChange(now time.Duration, w *Waiter, added *segment.Segment) {
-	if w.changed = nil; added == nil || now < w.grantFrom || len(added.Body) > w.maxGrantBytes {
+	w.changed = nil
+	if added == nil || now < w.grantFrom || len(added.Body) > w.maxGrantBytes {
 		heap.Remove(w.timeouts, w.timeout.heapIndex)
 		w.timeout.Deadline = min(w.timeout.Deadline, now)
 		heap.Push(w.timeouts, &w.timeout)
@@ -176,7 +178,8 @@ func (s *Scheduler) enqueueWaiter(w *Waiter, transfer Transfer, bytes int, timeo
 	if timeoutAt.Before(transfer.Deadline) {
 		w.timeout.Deadline = timeoutAt.Sub(s.origin)
 	}
-	if w.expiry.Deadline, w.expiryOutcome = w.transfer.Deadline, nil; !transfer.RefuseAt.IsZero() {
+	w.expiry.Deadline, w.expiryOutcome = w.transfer.Deadline, nil
+	if !transfer.RefuseAt.IsZero() {
 		w.expiry.Deadline, w.expiryOutcome = transfer.RefuseAt.Sub(s.origin), ErrNoProcessor
 	}
 	s.addTimeout(w, false)
@@ -199,12 +202,15 @@ func (s *Scheduler) pushTransfer(now time.Duration, w *Waiter, transfer Transfer
 
 // addTimeout requires s.mu.
 func (s *Scheduler) addTimeout(w *Waiter, canDefer bool) {
-	if w.timeouts = &s.deferrable; !canDefer {
+	w.timeouts = &s.deferrable
+	if !canDefer {
 		w.timeouts, w.expiry.Value = &s.timeouts, w
 		heap.Push(&s.expiries, &w.expiry)
 	}
 	s.waiterCount++
-	w.timeout.Value, w.timeout.Count, w.timeout.sequence = w, 1, s.waiterCount
+	w.timeout.Value = w
+	w.timeout.Count = 1
+	w.timeout.sequence = s.waiterCount
 	heap.Push(w.timeouts, &w.timeout)
 }
 
@@ -212,7 +218,8 @@ func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error 
 	if w.resumed.WaitForResume(ctx) {
 		return w.outcome
 	}
-	if s.FinishWait(&w.Waiter); len(w.resumed) > 0 {
+	s.FinishWait(&w.Waiter)
+	if len(w.resumed) > 0 {
 		<-w.resumed
 	}
 	return ctx.Err()
@@ -220,14 +227,17 @@ func (s *Scheduler) waitForOutcome(ctx context.Context, w *blockedWaiter) error 
 
 // removeWaiter requires s.mu.
 func (s *Scheduler) removeWaiter(w *Waiter) {
-	if heap.Remove(w.timeouts, w.timeout.heapIndex); w.timeouts == &s.timeouts {
+	heap.Remove(w.timeouts, w.timeout.heapIndex)
+	if w.timeouts == &s.timeouts {
 		heap.Remove(&s.expiries, w.expiry.heapIndex)
 	}
-	if w.timeout.Count = 0; w.transfer.Count > 0 {
+	w.timeout.Count = 0
+	if w.transfer.Count > 0 {
 		s.queue.RemoveItem(&w.transfer)
 	} else if w.changed != nil {
 		waitlist := s.waitlists[w.changed]
-		if heap.Remove(waitlist, w.transfer.heapIndex); waitlist.Len() == 0 {
+		heap.Remove(waitlist, w.transfer.heapIndex)
+		if waitlist.Len() == 0 {
 			delete(s.waitlists, w.changed)
 		}
 		w.changed = nil

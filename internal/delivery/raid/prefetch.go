@@ -94,7 +94,8 @@ func (p *prefetch) holdReplica(ctx context.Context, hub *replica.Hub, key cluste
 	hub.SetDraining(source.GetKey(), false)
 	for ctx.Err() == nil {
 		snapshot := source.GetSnapshot()
-		if p.isOffline.Store(snapshot.Ended); snapshot.Ended {
+		p.isOffline.Store(snapshot.Ended)
+		if snapshot.Ended {
 			return
 		}
 		prepareJoin(ctx, source)

@@ -29,7 +29,8 @@ type budget struct {
 
 // spendTime starts a backoff of two to four thirds of cost, if that exceeds the balance.
 func (b *budget) spendTime(now, cost time.Duration) {
-	if b.balance -= cost; b.balance < 0 {
+	b.balance -= cost
+	if b.balance < 0 {
 		b.balance, b.backoffEndsAt = 0, now+2*cost/3+time.Duration(b.random.Uint64()%uint64(2*cost/3))
 	}
 }

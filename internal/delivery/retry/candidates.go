@@ -26,7 +26,8 @@ func DrawEntries(servers []api.EntryServer, random *rand.Rand) []int {
 		}
 		threshold, weightSum := random.Float64()*totalWeight, 0.0
 		for index := range servers {
-			if weightSum += getWeight(index); weightSum > threshold {
+			weightSum += getWeight(index)
+			if weightSum > threshold {
 				drawn = append(drawn, index)
 				break
 			}
@@ -63,7 +64,8 @@ func (r *rotation[Node]) selectNext(isOutage bool, server Node, isInFlight func(
 	if isOutage && 0 < len(r.standbys) && len(r.standbys) <= r.index {
 		returns := [...]Node{server, r.standbys[0], server}
 		for _, node := range returns[r.returnCount:] {
-			if r.returnCount++; node != *new(Node) && !isInFlight(node) {
+			r.returnCount++
+			if node != *new(Node) && !isInFlight(node) {
 				return node
 			}
 		}
@@ -71,12 +73,14 @@ func (r *rotation[Node]) selectNext(isOutage bool, server Node, isInFlight func(
 	r.returnCount = 0
 	nodeCount := len(r.standbys) + len(r.entries)
 	for range nodeCount + 1 {
-		if r.index %= nodeCount; r.index < len(r.standbys) {
+		r.index %= nodeCount
+		if r.index < len(r.standbys) {
 			node = r.standbys[r.index]
 		} else {
 			node = r.entries[r.index-len(r.standbys)]
 		}
-		if r.index++; !isInFlight(node) {
+		r.index++
+		if !isInFlight(node) {
 			break
 		}
 	}

@@ -24,7 +24,8 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	if dialing == nil {
 		return
 	}
-	if dialing.stage = max(dialing.stage, stageDialing); dialing.redirectCount > 0 {
+	dialing.stage = max(dialing.stage, stageDialing)
+	if dialing.redirectCount > 0 {
 		return
 	}
 	dialing.overdueAt = max(now+p.getPathAllowance()/2, p.minOverdueAt)
@@ -39,7 +40,8 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
 		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
-		dialing.stage, dialing.abortAt, dialing.overdueAt = stageConnected, Never, max(dialing.startedAt+timeout, p.minOverdueAt, p.minHandshakeOverdueAt)
+		dialing.stage, dialing.abortAt = stageConnected, Never
+		dialing.overdueAt = max(dialing.startedAt+timeout, p.minOverdueAt, p.minHandshakeOverdueAt)
 		// An outage has ended, at the same point of every viewer's rotation. An entry would only redirect them to such a queue.
 		if p.hasFailedDial {
 			p.hasFailedDial, p.candidates.returnCount = false, 0
@@ -63,7 +65,8 @@ func (p *Policy[Node]) RecordHandshake(now time.Duration, id AttemptID, isConfir
 	if isConfirmed {
 		connected.stage = max(connected.stage, stageConfirmed)
 	}
-	if connected.overdueAt = p.getResponseDeadline(now, connected); isConfirmed {
+	connected.overdueAt = p.getResponseDeadline(now, connected)
+	if isConfirmed {
 		connected.answeredAt, p.node = now, connected.node
 		p.cancelUnansweredAttempts(now, id)
 		if p.preparesFrom == Never {
@@ -128,7 +131,11 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 func (p *Policy[Node]) RecordProgress(now time.Duration, id AttemptID) {
 	if winner := p.findAttempt(id); winner != nil {
 		p.server, winner.answeredAt, winner.overdueAt, winner.prepareAt = winner.node, now, now+p.getServerTimeout(), Never
-		p.state, p.node, p.notBefore, p.minOverdueAt, p.forbidsRedirect = stateSearching, winner.node, now, winner.overdueAt, false
+		p.state = stateSearching
+		p.node = winner.node
+		p.notBefore = now
+		p.minOverdueAt = winner.overdueAt
+		p.forbidsRedirect = false
 		p.ClearUnansweredTime()
 		p.slotServer, p.attempts = winner.node, append(p.attempts[:0], *winner)
 	}
@@ -140,11 +147,19 @@ func (p *Policy[Node]) RecordCompletion(now time.Duration, id AttemptID, isEmpty
 	if !isFound {
 		return
 	}
-	p.server, p.slotServer, p.attempts, p.firstRefusedAt = completed.node, completed.node, p.attempts[:0], Never
-	if p.notBefore = now; isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
+	p.server = completed.node
+	p.slotServer = completed.node
+	p.attempts = p.attempts[:0]
+	p.firstRefusedAt = Never
+	p.notBefore = now
+	if isEmpty && completed.state == stateServed && completed.redirectCount == 0 {
 		p.notBefore = completed.startedAt + timeouts.ProofInterval // Limits the rate of polls that are not held.
 	}
-	p.state, p.node, p.refusalCount, p.candidates.index, p.hasLostBody = stateServed, completed.node, 0, 0, false
+	p.state = stateServed
+	p.node = completed.node
+	p.refusalCount = 0
+	p.candidates.index = 0
+	p.hasLostBody = false
 }
 
 // RecordRefusal notes a 503 with the hint retryAfter. isGeneral is true if every node would give
@@ -159,12 +174,16 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 	p.ClearUnansweredTime()
 	// A refusal costs about as much CPU time as a segment, so waiting viewers could sustain an overload.
 	// A displaced viewer that lacks capacity keeps asking, because that keeps new viewers out.
-	if p.firstRefusedAt = min(p.firstRefusedAt, now); isGeneral && p.server == *new(Node) || !isGeneral && p.budget.hasBackedOff() {
+	p.firstRefusedAt = min(p.firstRefusedAt, now)
+	if isGeneral && p.server == *new(Node) || !isGeneral && p.budget.hasBackedOff() {
 		retryAfter = max(retryAfter, min((now-p.firstRefusedAt)/refusalDelayDivisor, queueCost))
 	}
 	p.state, p.node, p.notBefore = stateRepeating, refused.node, now+max(retryAfter, timeouts.ResumeAllowance)
-	p.minOverdueAt, p.forbidsRedirect, p.hasLostBody = -Never, p.forbidsRedirect && !isGeneral, false
-	if p.refusalCount++; refused.state == stateServed {
+	p.minOverdueAt = -Never
+	p.forbidsRedirect = p.forbidsRedirect && !isGeneral
+	p.hasLostBody = false
+	p.refusalCount++
+	if refused.state == stateServed {
 		p.cancelUnansweredAttempts(now, id)
 		p.budget.endBackoff(now)
 		return
@@ -187,7 +206,8 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 	if !isFound {
 		return
 	}
-	if p.avoidNode(&failed); failed.state == stateSearching && failed.overdueAt != Never {
+	p.avoidNode(&failed)
+	if failed.state == stateSearching && failed.overdueAt != Never {
 		p.budget.spendTime(now, failureCost) // It also pays for the return to p.node.
 	} else if len(p.attempts) == 0 && p.budget.backoffEndsAt > now+handshakeCost {
 		p.budget.spendTime(now, failureCost) // The viewer waits in no queue any more.
@@ -210,7 +230,8 @@ func (p *Policy[Node]) RecordInvalidResponse(now time.Duration, id AttemptID) {
 	}
 }
 
-// cancelUnansweredAttempts cancels those that are newer than the attempt id, whose node has answered, unless they have a TLS handshake and have sent their request.
+// cancelUnansweredAttempts cancels those that are newer than the attempt id, whose node has answered, unless they have a TLS handshake
+// and have sent their request.
 func (p *Policy[Node]) cancelUnansweredAttempts(now time.Duration, id AttemptID) {
 	p.attempts = slices.DeleteFunc(p.attempts, func(other attempt[Node]) bool {
 		return other.id > id && (other.stage < stageConfirmed || now < other.sendAt)
@@ -218,14 +239,18 @@ func (p *Policy[Node]) cancelUnansweredAttempts(now time.Duration, id AttemptID)
 }
 
 func (p *Policy[Node]) beginRequest(now time.Duration, started *attempt[Node]) {
-	started.stage, started.abortAt, started.prepareAt, started.startedAt = stageStarted, Never, Never, now
+	started.stage = stageStarted
+	started.abortAt = Never
+	started.prepareAt = Never
+	started.startedAt = now
 	started.overdueAt = p.getResponseDeadline(now, started)
 }
 
 // getResponseDeadline is early at a candidate without a TLS handshake: a paused node's kernel still
 // accepts connections, so only the response shows that the node is running.
 func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node]) time.Duration {
-	if now = max(now, sent.sendAt); sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
+	now = max(now, sent.sendAt)
+	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		if sent.node == p.unansweredNode {
 			return now + max(p.silenceTimeout-p.unansweredTime, p.getPathAllowance())
 		}

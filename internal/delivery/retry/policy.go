@@ -114,7 +114,8 @@ type Policy[Node comparable] struct {
 func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration, seed uint64) *Policy[Node] {
 	return &Policy[Node]{
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
-		budget: budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never}, notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
+		budget:    budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never},
+		notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
 		minHandshakeOverdueAt: -Never, preparesFrom: Never,
 	}
 }
@@ -132,7 +133,8 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 				p.expectsParts, p.longTimeoutUntil = false, now+timeouts.SlotLease
 			}
 			// The silence of the viewer's server leaves the budget for the resume.
-			if p.avoidNode(&current); current.state != stateServed && current.overdueAt > p.minOverdueAt && !p.precedesFirstEntry(current.node) {
+			p.avoidNode(&current)
+			if current.state != stateServed && current.overdueAt > p.minOverdueAt && !p.precedesFirstEntry(current.node) {
 				p.budget.spendTime(now, p.computeTimeoutCost(now, &current))
 			}
 			p.attempts[index].overdueAt = Never
@@ -151,9 +153,13 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	if len(p.attempts) > 0 && p.attempts[0].prepareAt == -Never && p.attempts[0].overdueAt != Never {
 		started.sendAt = p.attempts[0].overdueAt
 	}
-	if p.state = stateSearching; started.state == stateSearching {
-		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), p.server, func(node Node) bool { return p.getAwaitedTime(node, 0) != -Never })
-		if p.notBefore = p.getAwaitedTime(started.node, 0); now < p.notBefore {
+	p.state = stateSearching
+	if started.state == stateSearching {
+		started.node = p.candidates.selectNext(p.budget.hasBackedOff(), p.server, func(node Node) bool {
+			return p.getAwaitedTime(node, 0) != -Never
+		})
+		p.notBefore = p.getAwaitedTime(started.node, 0)
+		if now < p.notBefore {
 			return Step[Node]{}
 		}
 		if none := *new(Node); p.node != none {
@@ -162,7 +168,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	}
 	p.beginRequest(now, &started)
 	if started.state == stateServed {
-		started.stage, started.answeredAt, p.minOverdueAt = stageConfirmed, now, started.overdueAt
+		started.stage = stageConfirmed
+		started.answeredAt = now
+		p.minOverdueAt = started.overdueAt
 		// A running server has sent its headers by then, and usually 0.4 s earlier. With parts it has no such margin.
 		if now >= p.preparesFrom && started.overdueAt >= now+timeouts.SilenceTimeout {
 			started.prepareAt = started.overdueAt - timeouts.PathAllowance
@@ -225,7 +233,8 @@ func (p *Policy[Node]) RecordUnansweredTime(now time.Duration, includesPoll bool
 		if p.unansweredNode != waiting.node {
 			p.unansweredNode, p.unansweredTime = waiting.node, 0
 		}
-		if p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt); p.unansweredTime >= p.silenceTimeout+p.getPathAllowance() {
+		p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt)
+		if p.unansweredTime >= p.silenceTimeout+p.getPathAllowance() {
 			p.avoidNode(waiting)
 		}
 		return
@@ -240,7 +249,9 @@ func (p *Policy[Node]) ClearUnansweredTime() { p.unansweredNode, p.unansweredTim
 func (p *Policy[Node]) CancelAttempts(now time.Duration) {
 	isAtServer := len(p.attempts) > 0 && (p.attempts[0].stage == stageReceiving || p.attempts[0].state != stateSearching)
 	if p.hasSlotServer() && p.server == p.slotServer && (p.state == stateServed || isAtServer) {
-		p.state, p.node, p.notBefore = stateRepeating, p.server, now
+		p.state = stateRepeating
+		p.node = p.server
+		p.notBefore = now
 	}
 	p.attempts, p.minOverdueAt = p.attempts[:0], -Never
 }
@@ -256,11 +267,16 @@ func (p *Policy[Node]) HasSlotElsewhere(node Node) bool {
 // ReturnToServer cancels the attempts after a switch has failed, whichever node it has reached. The next one
 // starts at notBefore, and goes to the server that has the viewer's slot unless that has failed.
 func (p *Policy[Node]) ReturnToServer(now, notBefore time.Duration) {
-	if p.CancelAttempts(now); !p.hasSlotServer() {
+	p.CancelAttempts(now)
+	if !p.hasSlotServer() {
 		p.notBefore = max(p.notBefore, notBefore)
 		return
 	}
-	p.state, p.node, p.notBefore, p.refusalCount, p.forbidsRedirect = stateRepeating, p.slotServer, notBefore, 0, false
+	p.state = stateRepeating
+	p.node = p.slotServer
+	p.notBefore = notBefore
+	p.refusalCount = 0
+	p.forbidsRedirect = false
 	p.budget.endBackoff(now)
 }
 
@@ -268,7 +284,9 @@ func (p *Policy[Node]) ReturnToServer(now, notBefore time.Duration) {
 func (p *Policy[Node]) EndSession(now time.Duration) {
 	lastID, slotServer := p.lastID, p.slotServer
 	*p = *NewPolicy(p.candidates.entries, p.silenceTimeout, p.budget.random.Uint64())
-	p.lastID, p.slotServer, p.notBefore = lastID, slotServer, now+timeouts.ResumeAllowance
+	p.lastID = lastID
+	p.slotServer = slotServer
+	p.notBefore = now + timeouts.ResumeAllowance
 }
 
 // getStartTime returns the earliest start of another attempt.

@@ -124,7 +124,8 @@ func ChooseWithLimitedEstimate(state State, limited Estimate) (choice Choice, ne
 	}
 	assumed := state
 	assumed.Estimate, assumed.BitrateBps = limited, 0 // No measurement can be compared with the bitrate.
-	if choice = ChooseSegment(assumed); state.IsFirst {
+	choice = ChooseSegment(assumed)
+	if state.IsFirst {
 		return choice, true
 	}
 	deadline := state.Newest.getDeadline()
@@ -150,7 +151,8 @@ func chooseByDeadline(state State) Choice {
 		busyDelay = max(min(state.Newest.Duration, timeouts.SegmentDuration)-newestTime, 0)
 	}
 	if state.IsBehind && !state.IsFirst {
-		choice, successorTime := state.planBody(SendSuccessor, state.Successor, state.Successor.getDeadline()), state.predictTransferTime(state.Successor)
+		choice, successorTime := state.planBody(SendSuccessor, state.Successor, state.Successor.getDeadline()),
+			state.predictTransferTime(state.Successor)
 		// The queue is ordered by deadline, so a longer transfer passes that much of it. The reserved rate bounds the wait.
 		queueDelay := min(state.QueueDelay, state.Successor.Duration) - successorTime
 		// A measurement includes protocol overhead that the promise's replay lacks.
@@ -173,7 +175,8 @@ func chooseByDeadline(state State) Choice {
 		deadline = state.computeFirstDeadline()
 	}
 	isAdequate := newestTime <= timeouts.SegmentDuration || mayBeAdequate && (state.IsFirst || state.Now.Before(lastNewestStart))
-	if busyDelay == 0 && state.isBelowBitrate() && state.Now.Add(newestTime).After(state.Newest.SavedAt.Add(timeouts.FreshnessBound-timeouts.PathAllowance/2)) {
+	if busyDelay == 0 && state.isBelowBitrate() &&
+		state.Now.Add(newestTime).After(state.Newest.SavedAt.Add(timeouts.FreshnessBound-timeouts.PathAllowance/2)) {
 		isAdequate = false // The segment is small enough, but it may be late, and this link may be refused.
 	}
 	if isAdequate || !state.Now.Add(newestTime).After(deadline) {
@@ -183,7 +186,8 @@ func chooseByDeadline(state State) Choice {
 		if isAdequate && (busyDelay > 0 || mayBeSlowed || !state.Now.Before(choice.LatestStart)) { // Nothing newer could replace a late body.
 			choice.Deadline = timing.GetLater(deadline, state.computeFirstDeadline())
 		}
-		if choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now); state.IsBehind {
+		choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now)
+		if state.IsBehind {
 			choice.LatestHeaders = timing.GetEarlier(choice.LatestHeaders, state.Successor.getDeadline())
 		}
 		return choice
@@ -232,7 +236,8 @@ func (s State) predictTransferTime(sent Candidate) time.Duration {
 // A small body does not show that, because its delays would be multiplied.
 func (s State) isBelowBitrate() bool {
 	declaredSize := int(s.Newest.Duration.Seconds() * float64(s.BitrateBps) / 8)
-	return !s.IsFirst && !s.IsNewPath && declaredSize > 0 && 2*s.Estimate.Size >= declaredSize && s.Estimate.PredictTransferTime(declaredSize) > s.Newest.Duration+timeouts.PathAllowance/2
+	return !s.IsFirst && !s.IsNewPath && declaredSize > 0 && 2*s.Estimate.Size >= declaredSize &&
+		s.Estimate.PredictTransferTime(declaredSize) > s.Newest.Duration+timeouts.PathAllowance/2
 }
 
 // computeFirstDeadline returns the deadline of the segment that will follow Newest. It assumes a save

@@ -34,7 +34,8 @@ func (e Estimate) BoundExtrapolation(previous Estimate, size int) Estimate {
 }
 
 // LimitExtrapolation returns the estimate for a body of size bytes of a stream with bitrateBps. A body of under half that size and half the
-// declared one, which took less than timeouts.SegmentDuration, may have included an outage. So it does not show that the link is inadequate.
+// declared one, which took less than timeouts.SegmentDuration, may have included an outage.
+// So it does not show that the link is inadequate.
 func (e Estimate) LimitExtrapolation(size int, bitrateBps int64) Estimate {
 	isSmall := 2*e.Size < size && timing.ComputeTransferTime(2*e.Size, bitrateBps) < timeouts.SegmentDuration
 	if isSmall && e.Time < timeouts.SegmentDuration && e.PredictTransferTime(size) > timeouts.SegmentDuration {

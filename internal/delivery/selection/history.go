@@ -49,7 +49,8 @@ func (h *History) ClaimRetry(now time.Time) bool {
 
 // SwitchStream starts the history of another stream. Without credit, that begins after newestNumber.
 func (h *History) SwitchStream(now time.Time, newestNumber uint64) {
-	if h.highestNumber = newestNumber; h.ClaimSwitch(now) {
+	h.highestNumber = newestNumber
+	if h.ClaimSwitch(now) {
 		h.highestNumber = 0
 	}
 }

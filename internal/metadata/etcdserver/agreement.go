@@ -15,7 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/recovery"
 )
 
-var errUnconfirmed = errors.New("no majority of the etcd members has confirmed this member's history; they must reach each other's client-url")
+var errUnconfirmed = errors.New(
+	"no majority of the etcd members has confirmed this member's history; they must reach each other's client-url")
 
 // agreement holds a member's responses unless a majority has its history (journal/bug-diverged-etcd-members.md).
 // It is safe for concurrent use.

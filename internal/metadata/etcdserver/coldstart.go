@@ -37,7 +37,8 @@ func (m *Member) finishColdStart(ctx context.Context) error {
 		return nil
 	}
 	err := store.RaiseColdStartMinimum(ctx, m.newLocalKV(), time.Now())
-	if m.coldStart.isPending.Store(err != nil); err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
+	m.coldStart.isPending.Store(err != nil)
+	if err != nil && !errors.Is(err, rpctypes.ErrNoSpace) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil

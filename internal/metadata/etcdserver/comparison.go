@@ -147,7 +147,8 @@ func (m *Member) comparePeer(ctx context.Context, peer peerMember, identity *tls
 		comparisonContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
 		result := recovery.CompareHistories(comparisonContext, local, remote)
 		cancel()
-		if recordResult(result); result == nil {
+		recordResult(result)
+		if result == nil {
 			intervalContext, cancel := context.WithTimeout(ctx, comparisonInterval)
 			if connection.WaitForStateChange(intervalContext, connectivity.Ready) {
 				recordResult(errUnconfirmed)

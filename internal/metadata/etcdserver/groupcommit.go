@@ -49,7 +49,8 @@ func collectKeys(transaction *etcdserverpb.TxnRequest, request *groupRequest) bo
 		request.ComparedKeys = append(request.ComparedKeys, string(comparison.Key))
 	}
 	for _, operation := range slices.Concat(transaction.Success, transaction.Failure) {
-		read, put, deletion, nested := operation.GetRequestRange(), operation.GetRequestPut(), operation.GetRequestDeleteRange(), operation.GetRequestTxn()
+		read, put := operation.GetRequestRange(), operation.GetRequestPut()
+		deletion, nested := operation.GetRequestDeleteRange(), operation.GetRequestTxn()
 		switch {
 		case len(read.GetKey()) > 0 && len(read.RangeEnd) == 0 && read.Revision == 0 && read.SortTarget == etcdserverpb.RangeRequest_KEY:
 		case len(put.GetKey()) > 0 && put.Lease == 0 && !put.IgnoreValue && !put.IgnoreLease:
@@ -95,7 +96,8 @@ func (m *Member) commitGroup(ctx context.Context, transactions []*etcdserverpb.T
 	for index, response := range result.Responses {
 		responses[index] = response.GetResponseTxn()
 		responses[index].Header = &etcdserverpb.ResponseHeader{
-			ClusterId: uint64(m.Server.Cluster().ID()), MemberId: uint64(m.Server.MemberID()), Revision: result.Header.Revision, RaftTerm: m.Server.Term(),
+			ClusterId: uint64(m.Server.Cluster().ID()), MemberId: uint64(m.Server.MemberID()),
+			Revision: result.Header.Revision, RaftTerm: m.Server.Term(),
 		}
 	}
 	return responses, nil

@@ -32,5 +32,6 @@ func (m *Member) checkEmptyMinority(ctx context.Context, endpointCount int) erro
 	if err != nil || !state.IsEmpty() {
 		return err
 	}
-	return fmt.Errorf("this etcd is empty and has %d running members, but a client lists %d etcd-endpoints; check initial-cluster", agreeingCount, endpointCount)
+	return fmt.Errorf("this etcd is empty and has %d running members, but a client lists %d etcd-endpoints; check initial-cluster",
+		agreeingCount, endpointCount)
 }

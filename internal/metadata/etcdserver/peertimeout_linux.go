@@ -26,7 +26,8 @@ func setPeerTimeout(address net.Addr) error {
 		ipv4, isIPv4 := local.(*unix.SockaddrInet4)
 		ipv6, isIPv6 := local.(*unix.SockaddrInet6)
 		if (isIPv4 && ipv4.Port == listening.Port) || (isIPv6 && ipv6.Port == listening.Port) {
-			_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerTimeout.Milliseconds())) // It fails for one that has just closed.
+			// It fails for one that has just closed.
+			_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerTimeout.Milliseconds()))
 		}
 	}
 	return nil

@@ -149,7 +149,9 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	member := &Member{started: make(chan struct{}), directoryLock: lock, agreement: newAgreement(), divergence: make(chan error, 1)}
 	member.coldStart.lock = semaphore.NewWeighted(1)
 	member.coldStart.isPending.Store(!hasQuorum && wal.Exist(datadir.ToWALDir(options.Dir)))
-	member.writes = batching.NewQueue(batching.Limits{Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight}, member.commitGroup)
+	member.writes = batching.NewQueue(batching.Limits{
+		Delay: groupDelay, MaxBatchSize: maxGroupBytes, MaxInFlightCount: maxGroupsInFlight,
+	}, member.commitGroup)
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ChainUnaryInterceptor(member.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.holdStream),
@@ -160,7 +162,9 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	}
 	close(member.started)
 	if len(volume.PeerClientURLs) > 0 {
-		member.uncheckedPeers = slices.DeleteFunc(member.listPeers(), func(peer peerMember) bool { return slices.Contains(compatibleURLs, peer.clientURL) })
+		member.uncheckedPeers = slices.DeleteFunc(member.listPeers(), func(peer peerMember) bool {
+			return slices.Contains(compatibleURLs, peer.clientURL)
+		})
 		for _, peer := range member.uncheckedPeers {
 			member.Server.CutPeer(peer.id)
 		}

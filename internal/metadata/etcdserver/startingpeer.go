@@ -37,7 +37,9 @@ func (m *Member) serveStateUntilReady(listener net.Listener, state recovery.Memb
 }
 
 // readStartingMember is the client of serveStateUntilReady.
-func readStartingMember(ctx context.Context, clientURL string, identity *tls.Config, dial DialFunc) (state recovery.MemberState, err error) {
+func readStartingMember(
+	ctx context.Context, clientURL string, identity *tls.Config, dial DialFunc,
+) (state recovery.MemberState, err error) {
 	address, err := url.Parse(clientURL)
 	if err != nil {
 		return state, err

@@ -26,7 +26,8 @@ const (
 	volumeCheckTimeout = 2 * time.Second
 )
 
-// ErrOtherHistoryRuns indicates that a member has not started or exchanges no message with another, because raft would append another history to its own.
+// ErrOtherHistoryRuns indicates that a member has not started or exchanges no message with another, because raft would append another
+// history to its own.
 var ErrOtherHistoryRuns = errors.New("a running etcd member has another history than this data-dir; " +
 	"stop each member that has a wrong volume, or else replace this one")
 

@@ -105,7 +105,9 @@ func (e *Etcd) NewOptions(t testing.TB, self cluster.Member) metadata.Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return metadata.Options{Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler), Dial: dialTCP, IsExternal: e.IsExternal}
+	return metadata.Options{
+		Self: self, Endpoints: e.Endpoints, TLS: identity, Logger: slog.New(slog.DiscardHandler), Dial: dialTCP, IsExternal: e.IsExternal,
+	}
 }
 
 // StartClient registers self and runs its client until the test ends.

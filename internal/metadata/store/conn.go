@@ -62,7 +62,8 @@ func NewConn(options Options) (*Conn, error) {
 	}
 	conn := &Conn{
 		endpointSet: endpoints, sharedHistory: sharedHistory{current: History{Position: options.Position}},
-		CheckNeeded: make(chan struct{}, 1), logger: options.Logger, nodeID: options.NodeID, bootID: options.BootID, isExternal: options.IsExternal,
+		CheckNeeded: make(chan struct{}, 1), logger: options.Logger, nodeID: options.NodeID, bootID: options.BootID,
+		isExternal: options.IsExternal,
 	}
 	conn.Reads, conn.Writes = newBatcher(conn, ReadAccess, options.Role), newBatcher(conn, WriteAccess, options.Role)
 	conn.SetFenceError(ErrHistoryLost)

@@ -116,7 +116,8 @@ func callEtcdFrom[T any](ctx context.Context, set *Conn, firstIndex int, request
 	startNextAttempt := func() {
 		for range set.clients {
 			index := nextIndex % len(set.clients)
-			if nextIndex++; !inFlight[index] {
+			nextIndex++
+			if !inFlight[index] {
 				hedgedAt = time.Now()
 				startAttempt(index)
 				return

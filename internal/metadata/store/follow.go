@@ -57,7 +57,8 @@ func (c *Conn) FollowPrefix(ctx context.Context, prefix string, observer PrefixO
 			fenceID, revision = current.ID, current.Revision
 		}
 		var err error
-		if hasState = hasState || revision != 0; revision == 0 {
+		hasState = hasState || revision != 0
+		if revision == 0 {
 			revision, err = c.loadPrefix(ctx, prefix, observer, hasState)
 		} else if small, isSmall := observer.(smallObserver); isSmall {
 			revision = c.SkipUnchangedRevisions(ctx, prefix, revision, small.CountKeys())
@@ -141,7 +142,9 @@ func (c *Conn) listPrefixAt(ctx context.Context, prefix string, revision int64) 
 }
 
 // WatchPrefix delivers the events after revision and returns the last revision that it covered.
-func (c *Conn) WatchPrefix(ctx context.Context, prefix, fenceID string, revision int64, observer PrefixObserver, barrier *WatchBarrier) (int64, error) {
+func (c *Conn) WatchPrefix(
+	ctx context.Context, prefix, fenceID string, revision int64, observer PrefixObserver, barrier *WatchBarrier,
+) (int64, error) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	index := c.preferred.Load()

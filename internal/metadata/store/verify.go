@@ -80,11 +80,14 @@ func (c *Conn) CommitAtPosition(ctx context.Context, mode AccessMode, operations
 }
 
 // CommitIfContinued is CommitAtPosition without regard to an earlier loss.
-func (c *Conn) CommitIfContinued(ctx context.Context, position Position, mode AccessMode, operations ...clientv3.Op) (TransactionResult, error) {
+func (c *Conn) CommitIfContinued(
+	ctx context.Context, position Position, mode AccessMode, operations ...clientv3.Op,
+) (TransactionResult, error) {
 	startedAt := time.Now()
 	hasGeneration := clientv3.Compare(clientv3.Value(GenerationKey), "=", EncodeValue(position.Generation))
 	hasCheckpoint := position.Checkpoint.CompareCommitted()
-	if operations = slices.Clip(operations); mode == WriteAccess {
+	operations = slices.Clip(operations)
+	if mode == WriteAccess {
 		writer := c.GetWriter()
 		operations = append(operations, clientv3.OpPut(writer.getKey(), ""), clientv3.OpPut(LastWriterKey, EncodeValue(writer)))
 	}
@@ -125,7 +128,8 @@ func (c *Conn) CommitIfContinued(ctx context.Context, position Position, mode Ac
 		return result, nil
 	}
 	checkpoint, err := decodeCheckpoint(response.Responses[len(operations)-1])
-	if c.advancePosition(revision, checkpoint); err == nil {
+	c.advancePosition(revision, checkpoint)
+	if err == nil {
 		c.verifiedAt.Store(&startedAt)
 	}
 	return result, err

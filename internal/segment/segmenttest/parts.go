@@ -11,7 +11,10 @@ import (
 // DivideSegment sets the part fields of whole, and returns its partCount parts, without their save times.
 func DivideSegment(whole *segment.Segment, partCount int) (parts []*segment.Part) {
 	info := whole.Info
-	info.Duration, info.Size, info.Digest, info.Checksum = 0, 0, segment.Digest{}, 0
+	info.Duration = 0
+	info.Size = 0
+	info.Digest = segment.Digest{}
+	info.Checksum = 0
 	whole.PartCount = partCount
 	for index := range partCount {
 		body := whole.Body[len(whole.Body)*index/partCount : len(whole.Body)*(index+1)/partCount]

@@ -47,7 +47,8 @@ func EncodeSegment(header metadata.EntryHeader) *Segment {
 	}
 	if open := header.Open; open != nil {
 		message.Open = &OpenSegment{
-			Sha256State: open.Hash.SHA256, CrcState: open.Hash.CRC, PreviousSize: int64(open.PreviousSize), PreviousDurationNanos: int64(open.PreviousDuration),
+			Sha256State: open.Hash.SHA256, CrcState: open.Hash.CRC, PreviousSize: int64(open.PreviousSize),
+			PreviousDurationNanos: int64(open.PreviousDuration),
 		}
 	}
 	return message
@@ -139,7 +140,9 @@ func EncodeCheckpoint(checkpoint metadata.Checkpoint) *Checkpoint {
 
 // DecodeCheckpoint is the inverse of EncodeCheckpoint. A nil message gives the zero Checkpoint.
 func DecodeCheckpoint(message *Checkpoint) metadata.Checkpoint {
-	return metadata.Checkpoint{Writer: metadata.Writer{ID: message.GetWriterId(), MinNumber: message.GetMinNumber()}, Revision: message.GetRevision()}
+	return metadata.Checkpoint{
+		Writer: metadata.Writer{ID: message.GetWriterId(), MinNumber: message.GetMinNumber()}, Revision: message.GetRevision(),
+	}
 }
 
 // EncodeRoute returns the servers that record names.

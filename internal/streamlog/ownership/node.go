@@ -64,8 +64,8 @@ type Node struct {
 	// pauseEndedAt is the end of the last stall of over silenceTimeout.
 	pauseEndedAt time.Time
 	// stall is the longest recent time during which this process did not run.
-	stall    decayingMax
-	shortage shortage
+	stall      decayingMax
+	saturation saturation
 	// saveDelay is the recent peak of the delay that TakeSaveDelayGrowth has reported.
 	saveDelay decayingMax
 

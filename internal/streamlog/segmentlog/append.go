@@ -65,7 +65,9 @@ func (l *Log) AppendEntries(entries ...Entry) error {
 	l.mu.Unlock()
 	err := l.commitBatch(joined)
 	l.mu.Lock()
-	l.committing, joined.done, joined.err = false, true, err
+	l.committing = false
+	joined.done = true
+	joined.err = err
 	l.commitEnded.Broadcast()
 	return err
 }
@@ -146,7 +148,9 @@ func (l *Log) acquireActiveFile(now time.Time) (*logFile, error) {
 func writeBatch(file *logFile, pending *batch) (int64, error) {
 	offset := file.size
 	for index, added := range pending.records {
-		added.file, added.offset, added.startsBatch = file, offset, index == 0
+		added.file = file
+		added.offset = offset
+		added.startsBatch = index == 0
 		offset += added.getRecordSize()
 	}
 	return offset - file.size, file.WriteDurably(pending.encodeRecords(), file.size)

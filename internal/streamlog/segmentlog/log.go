@@ -196,7 +196,9 @@ func (l *Log) ListEntries() []Entry {
 	l.mu.Lock()
 	entries := make([]Entry, 0, len(l.records))
 	for key, indexed := range l.records {
-		entries = append(entries, Entry{Key: key, Metadata: bytes.Clone(indexed.metadata), IsUnsynced: indexed.isUnsynced, PrecedesDamage: l.precedesDamage(indexed)})
+		entries = append(entries, Entry{
+			Key: key, Metadata: bytes.Clone(indexed.metadata), IsUnsynced: indexed.isUnsynced, PrecedesDamage: l.precedesDamage(indexed),
+		})
 	}
 	l.mu.Unlock()
 	slices.SortFunc(entries, func(a, b Entry) int {

@@ -125,7 +125,8 @@ func (r *ring) runRequests(requests [ringLength]ringRequest) (results [ringLengt
 	*getField[[ringLength]ringRequest](r.requestMemory, 0) = requests
 	tail := getField[atomic.Uint32](r.queueMemory, submissions.tail).Add(ringLength)
 	// Each request has one completion, so these two count the same requests.
-	startedCount, completedCount := getField[atomic.Uint32](r.queueMemory, submissions.head), getField[atomic.Uint32](r.queueMemory, completions.tail)
+	startedCount := getField[atomic.Uint32](r.queueMemory, submissions.head)
+	completedCount := getField[atomic.Uint32](r.queueMemory, completions.tail)
 	raw, _ := r.file.SyscallConn() // It fails only for a nil file.
 	var errno syscall.Errno
 	err = raw.Control(func(descriptor uintptr) {

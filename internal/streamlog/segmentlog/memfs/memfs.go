@@ -141,7 +141,9 @@ func (f *FS) SimulateRestart() *FS {
 	defer f.mu.Unlock()
 	f.crashed = true
 	restarted := New()
-	restarted.inodes, restarted.durableInodes, restarted.capacityBytes = f.inodes, f.durableInodes, f.capacityBytes
+	restarted.inodes = f.inodes
+	restarted.durableInodes = f.durableInodes
+	restarted.capacityBytes = f.capacityBytes
 	f.inodes, f.durableInodes = nil, nil
 	return restarted
 }
@@ -250,7 +252,8 @@ func (f *FS) CreateFile(path string) (segmentlog.File, error) {
 func (f *FS) OpenFile(path string) (segmentlog.File, error) {
 	opened := &file{fs: f, path: path}
 	err := f.runAtomicOperation(OperationOpen, path, func() error {
-		if opened.node = f.inodes[path]; opened.node == nil {
+		opened.node = f.inodes[path]
+		if opened.node == nil {
 			return fs.ErrNotExist
 		}
 		return nil
