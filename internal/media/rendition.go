@@ -18,12 +18,10 @@ const (
 // DescribeRendition returns the declaration, without a name, of the rendition that starts with sample.
 func DescribeRendition(sample Segment) segment.Rendition {
 	described := InspectFormat(sample.Body).DescribeAsRendition()
-	described.Name = "valid"
-	described.BitrateBps = max(int64(BitrateMargin*float64(8*len(sample.Body))/max(sample.Duration, time.Second).Seconds()), minRenditionBps)
-	if _, err := segment.NewRenditions([]segment.Rendition{described}); err != nil { // Malformed media is saved without a format.
-		described = segment.Rendition{BitrateBps: described.BitrateBps}
+	if described.ValidateFormat() != nil { // Malformed media is saved without a format.
+		described = segment.Rendition{}
 	}
-	described.Name = ""
+	described.BitrateBps = max(int64(BitrateMargin*float64(8*len(sample.Body))/max(sample.Duration, time.Second).Seconds()), minRenditionBps)
 	return described
 }
 

@@ -14,11 +14,14 @@ import (
 // MaxRenditionCount is the highest number of renditions of one broadcast.
 const MaxRenditionCount = 8
 
+// MaxRenditionNameBytes is the greatest length of Rendition.Name.
+const MaxRenditionNameBytes = 32
+
 // maxDimension bounds Rendition.Width and Rendition.Height.
 const maxDimension = 16384
 
 var (
-	renditionNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,32}$`)
+	renditionNamePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9_-]{1,%d}$`, MaxRenditionNameBytes))
 	codecsPattern        = regexp.MustCompile(`^[A-Za-z0-9.,+-]{0,96}$`)
 )
 
@@ -109,7 +112,7 @@ func internRenditions(elements []Rendition) (Renditions, error) {
 // ValidateRenditionName returns the reason why no rendition can have name, or nil.
 func ValidateRenditionName(name string) error {
 	if !renditionNamePattern.MatchString(name) {
-		return fmt.Errorf("rendition name is %.40q, expected 1 to 32 letters, digits, hyphens or underscores", name)
+		return fmt.Errorf("rendition name is %.40q, expected 1 to %d letters, digits, hyphens or underscores", name, MaxRenditionNameBytes)
 	}
 	return nil
 }
@@ -120,6 +123,13 @@ func (r Rendition) validateFields() error {
 		return err
 	case r.BitrateBps <= 0:
 		return fmt.Errorf("bitrate_bps of rendition %q is %d, expected a positive integer", r.Name, r.BitrateBps)
+	}
+	return r.ValidateFormat()
+}
+
+// ValidateFormat returns the reason why no rendition can have the codecs and the resolution of r, or nil.
+func (r Rendition) ValidateFormat() error {
+	switch {
 	case !codecsPattern.MatchString(r.Codecs):
 		return fmt.Errorf("codecs of rendition %q is %.100q, expected up to 96 characters such as \"avc1.64001f,mp4a.40.2\"", r.Name, r.Codecs)
 	case min(r.Width, r.Height) < 0 || max(r.Width, r.Height) > maxDimension || (r.Width == 0) != (r.Height == 0):

@@ -27,7 +27,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/publish/demo"
 	"bitlark.example/bitlark/internal/streamlog"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
@@ -172,7 +171,33 @@ func (c *hlsCluster) putTwoRuns(etcdDelay time.Duration) {
 }
 
 func TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd(t *testing.T) {
-	knownissue.ExpectFailure(t, runUploads(t, savedTwoRuns, func(c *hlsCluster) { c.putTwoRuns(10 * time.Second) }))
+	for _, etcdDelay := range []time.Duration{4 * time.Second, 7 * time.Second, 10 * time.Second} {
+		runUploads(t, savedTwoRuns, func(c *hlsCluster) { c.putTwoRuns(etcdDelay) })(t)
+	}
+}
+
+func TestFileGetsAnInitSectionFromAnotherServerFarFromEtcd(t *testing.T) {
+	runUploads(t, "Aa0 Aa1", func(c *hlsCluster) {
+		c.etcdDelay = time.Second
+		c.putLater(0, 0, "A")
+		c.putLater(0, 1, "a0")
+		c.putLater(2*time.Second, 1, "a1")
+	})(t)
+}
+
+// Until etcd answers, no server can tell it from one that has failed.
+func TestFirstFilesAreRefusedWhileEtcdAnswersNoCall(t *testing.T) {
+	runUploads(t, "Aa20", func(c *hlsCluster) {
+		c.isEtcdDown.Store(true)
+		c.putLater(0, 0, "A")
+		sentAt := time.Now()
+		if c.putFiles(0, "a0"); time.Since(sentAt) > 15*time.Second || !strings.Contains(c.responses.String(), "index0.m4s 503") {
+			c.t.Errorf("responses after %v = %q, expected 503 within 15 s", time.Since(sentAt), &c.responses)
+		}
+		time.Sleep(10 * time.Second)
+		c.isEtcdDown.Store(false)
+		c.putLater(15*time.Second, 0, "a20")
+	})(t)
 }
 
 // runUploads calls upload, and returns the assertion that the result of describeSaved equals expected.
@@ -387,11 +412,9 @@ func TestSuccessorOfALostFileIsAcknowledgedInTime(t *testing.T) {
 		c.putFiles(2, "a2")
 		saveTime = time.Since(sentAt)
 	})(t)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if saveTime > maxSaveTime {
-			t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
-		}
-	})
+	if saveTime > maxSaveTime {
+		t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
+	}
 }
 
 // Until it arrives, no server can tell the file from a lost one.

@@ -1,7 +1,6 @@
 package hlsupload
 
 import (
-	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -21,13 +20,11 @@ func (r *run) mustAnswerEarly(request *http.Request, f *file) (mustAnswer bool) 
 	return err == nil && listed.playlist == ""
 }
 
-// saveDetached saves f once its playlist has arrived. It ends within saveTimeout.
+// saveDetached saves f once its playlist has arrived.
 func (r *run) saveDetached(request *http.Request, f *file, own *ticket) {
-	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
-	defer cancel()
 	r.waitUntil(time.Now().Add(reorderTimeout), func() bool { return r.findListing(f.name).playlist != "" })
 	f.receivedAt = time.Now()
-	if _, err := r.saveFile(ctx, f, own); err != nil {
+	if _, err := r.saveFile(request.Context(), f, own); err != nil {
 		r.service.recordRejection(request, err)
 		r.service.options.Logger.Warn("HLS ingest rejected a file", "stream", r.stream, "error", err)
 	}

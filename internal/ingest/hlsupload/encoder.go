@@ -1,6 +1,7 @@
 package hlsupload
 
 import (
+	"context"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -34,6 +35,8 @@ type encoder struct {
 	stored  metadata.EncoderRecord
 	runs    map[uint64]*run
 	tickets []*ticket
+	// steppedAt is the time of the latest step of the start of a run; see deadline.go.
+	steppedAt time.Time
 }
 
 // run is this server's state of one ffmpeg process.
@@ -50,6 +53,8 @@ type run struct {
 	// lastSaved has the latest file that this server has saved, without its body, for each rendition or "".
 	lastSaved map[string]*file
 	variants  variantOffers
+	// pendingInitSectionCount is the number of initialization sections that this server has received and is storing.
+	pendingInitSectionCount int
 	// interruptedIndex is that of a file whose broadcast has ended with an unknown outcome, or nil.
 	interruptedIndex *uint64
 }
@@ -95,7 +100,13 @@ func (e *encoder) updateState(update func()) {
 
 // waitUntil reports whether isDone, which it calls with e.mu held, holds by deadline.
 func (e *encoder) waitUntil(deadline time.Time, isDone func() bool) bool {
-	timeout := time.After(time.Until(deadline))
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return e.waitForState(ctx, isDone)
+}
+
+// waitForState is waitUntil with the end of ctx as its deadline.
+func (e *encoder) waitForState(ctx context.Context, isDone func() bool) bool {
 	for {
 		var result bool
 		changed := e.readState(func() { result = isDone() })
@@ -104,7 +115,7 @@ func (e *encoder) waitUntil(deadline time.Time, isDone func() bool) bool {
 		}
 		select {
 		case <-changed:
-		case <-timeout:
+		case <-ctx.Done():
 			return false
 		}
 	}

@@ -101,11 +101,14 @@ func (r *run) getRunID(filePattern string) metadata.RunID {
 
 // saveFile saves f in the turn of own.
 func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest.Result, err error) {
+	ctx, cancel := r.withSaveDeadline(ctx, own.receivedAt)
+	defer cancel()
 	r.waitForEarlierRuns(ctx)
 	startedAt := time.Now()
 	if f.listing, err = r.waitForListing(f.name, f.receivedAt); err != nil {
 		return result, err
 	}
+	own.listingTime = time.Since(startedAt)
 	r.offerFile(ctx, f, own)
 	var blockedTimer *time.Timer // Runs while the attempts hang or fail transiently.
 	var hasMissedPredecessor bool
@@ -115,6 +118,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 				return err
 			}
 		}
+		defer func() { f.hasMissedInitSection = errors.Is(err, errInitSectionMissing) }()
 		if err := r.assignRendition(ctx, f, own); err != nil {
 			return err
 		}
@@ -126,7 +130,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 			blockedTimer.Stop()
 			blockedTimer = nil
 		}
-		if errors.Is(err, errInitSectionMissing) && time.Since(startedAt) >= arrivalTimeout {
+		if errors.Is(err, errInitSectionMissing) && r.isInitSectionOverdue(startedAt) {
 			return api.NewInvalidRequest("the initialization section of run %d, such as init.mp4, has not arrived; restart ffmpeg, or add -hls_fmp4_init_resend 1", r.name)
 		}
 		return err
@@ -141,6 +145,9 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 		r.updateState(func() { r.interruptedIndex = new(f.index) })
 	case err == nil && result.Created:
 		r.updateState(func() {
+			if len(r.lastSaved) == 0 {
+				r.steppedAt = time.Now()
+			}
 			r.lastSaved[f.rendition], r.interruptedIndex = &file{fileName: f.fileName, rendition: f.rendition, timing: f.timing, listing: f.listing}, nil
 		})
 		if hasMissedPredecessor && f.rendition == "" { // The stream's health counts the gaps of a rendition.
@@ -155,10 +162,6 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	upload := f.upload
 	upload.Index, upload.UnusedIndexCount = f.index, f.listing.unusedIndexCount
 	upload.Run.RunID = r.getRunID(f.pattern)
-	admit := r.admitFile
-	if f.rendition != "" {
-		admit = r.admitRenditionFile
-	}
 	var lastDuration time.Duration
 	r.readState(func() {
 		if lastSaved := r.lastSaved[f.rendition]; lastSaved == nil {
@@ -168,7 +171,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 		}
 		lastDuration, upload.Run.FollowsInterruption = r.listings.lastDuration, r.interruptedIndex != nil && *r.interruptedIndex < f.index
 	})
-	initSection, err := admit(ctx, f)
+	initSection, err := r.admitFile(ctx, f)
 	if err != nil {
 		return ingest.Result{}, err
 	} else if initSection != nil {

@@ -40,7 +40,7 @@ func (d *lossDetector) recordPlaylist(ctx context.Context, lastIndex uint64) {
 // reportLoss counts the files between the previous segment of run id and nextIndex. The playlist has listedCount files below nextIndex.
 func (d *lossDetector) reportLoss(ctx context.Context, id metadata.RunID, nextIndex, listedCount uint64) {
 	fileCount := listedCount
-	uploads, _ := d.service.options.Ingest.ListUploads(ctx, d.stream) // The playlist gives an estimate.
+	uploads, _ := d.service.options.Ingest.ListRenditionUploads(ctx, d.stream, "") // The playlist gives an estimate.
 	for _, upload := range uploads {
 		if upload.Index < nextIndex && strings.HasPrefix(upload.BroadcastID, id.GetBroadcastPrefix()) {
 			fileCount = nextIndex - upload.Index - 1
@@ -54,7 +54,7 @@ func (d *lossDetector) reportLoss(ctx context.Context, id metadata.RunID, nextIn
 
 // readNewestNumber returns 0 for an empty window.
 func (s *Service) readNewestNumber(ctx context.Context, stream string) (uint64, error) {
-	infos, err := s.options.Ingest.ListUploads(ctx, stream)
+	infos, err := s.options.Ingest.ListRenditionUploads(ctx, stream, "")
 	if errors.Is(err, cluster.ErrStreamUnknown) {
 		return 0, nil
 	} else if err != nil || len(infos) == 0 {

@@ -30,7 +30,12 @@ type ticket struct {
 	// rank is 0 for an initialization section, and otherwise the index plus 1.
 	rank       uint64
 	isArriving bool
-	// detached, unless nil, continues after the response, with the ticket and the body. Only the request sets it.
+
+	// Only the request uses the fields below.
+	receivedAt time.Time
+	// listingTime is how long a file has waited for its playlist. Its predecessor has had that time too.
+	listingTime time.Duration
+	// detached, unless nil, continues after the response, with the ticket and the body.
 	detached func()
 }
 
@@ -53,7 +58,7 @@ func (e *encoder) removeTicket(removed *ticket) {
 	e.updateState(func() { e.tickets = slices.DeleteFunc(e.tickets, func(other *ticket) bool { return other == removed }) })
 }
 
-// waitForTurn returns once no ticket precedes own, or at the deadline of ctx. It removes the tickets of bodies that are overdue
+// waitForTurn returns once no ticket precedes own, or when ctx ends. It removes the tickets of bodies that are overdue
 // since startedAt, so that a half-open connection delays only one file.
 func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.Time) {
 	isFirst := func() bool {
@@ -69,8 +74,7 @@ func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.T
 			})
 		})
 	}
-	deadline, _ := ctx.Deadline()
-	e.waitUntil(deadline, isFirst)
+	e.waitForState(ctx, isFirst)
 }
 
 // submitInOrder repeats submit, in the turn of own, until its result is final or ctx ends. awaitsPredecessor is true until
@@ -78,13 +82,12 @@ func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.T
 // extends that until the request has only reorderTimeout left.
 func (r *run) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
 	var missedAt time.Time
-	deadline, _ := ctx.Deadline()
 	isBlocked := sync.OnceValue(func() bool { return r.hasBlockedPredecessor(ctx, own) })
 	for startedAt := time.Now(); ; {
 		r.waitForTurn(ctx, own, startedAt)
-		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout || (time.Until(deadline) > reorderTimeout && isBlocked()))
+		err := submit(missedAt.IsZero() || time.Since(missedAt) < reorderTimeout || (time.Until(r.getSaveDeadline(own.receivedAt)) > reorderTimeout && isBlocked()))
 		if isPredecessorMissing(err) && missedAt.IsZero() {
-			missedAt = time.Now()
+			missedAt = time.Now().Add(-own.listingTime)
 		}
 		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
 			return err

@@ -89,6 +89,9 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 	if path.Ext(last.name) == ".vtt" {
 		return api.NewInvalidRequest("playlist %.60q: %s", last.playlist, subtitleCause)
 	}
+	receivedAt := time.Now()
+	ctx, cancel := r.withSaveDeadline(ctx, receivedAt)
+	defer cancel()
 	r.updateState(func() { r.listings.addPlaylist(parsed) })
 	if parsed.refusal != "" {
 		return r.refuseRun(ctx, parsed.refusal)
@@ -101,7 +104,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 	if r.losses.recordPlaylist(ctx, last.index); !parsed.hasEnded {
 		return nil
 	}
-	own := &ticket{runName: r.name, rank: last.index + 2}
+	own := &ticket{runName: r.name, rank: last.index + 2, receivedAt: receivedAt}
 	if err := r.addTicket(own); err != nil {
 		return err
 	}

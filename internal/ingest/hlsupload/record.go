@@ -14,8 +14,11 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 )
 
-// optionalRecordTimeout bounds a call to etcd without which a request can continue.
-const optionalRecordTimeout = time.Second
+const (
+	// optionalRecordTimeout bounds a call to etcd without which a request can continue, and requiredRecordTimeout any other read.
+	optionalRecordTimeout = time.Second
+	requiredRecordTimeout = 5 * time.Second
+)
 
 func (r *run) isSubjectOf(record metadata.EncoderRecord) bool {
 	return record.RunName == r.name && bytes.Equal(record.KeyDigest, r.keyDigest[:])
@@ -27,6 +30,9 @@ func (r *run) adoptRecord(stored metadata.EncoderRecord) {
 			r.stored = stored
 		}
 		if r.isSubjectOf(stored) && stored.Revision >= r.record.Revision {
+			if countStartSteps(stored) > countStartSteps(r.record) {
+				r.steppedAt = time.Now()
+			}
 			r.record = stored
 		}
 	})
@@ -38,8 +44,19 @@ func (r *run) getRecord() (record metadata.EncoderRecord) {
 }
 
 // refreshRecord keeps the cached record if etcd does not answer.
-func (r *run) refreshRecord(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+func (r *run) refreshRecord(ctx context.Context) { r.readRecord(ctx, optionalRecordTimeout) }
+
+// refreshRecordFor is refreshRecord for f, which waits longer once only etcd can have its initialization section.
+func (r *run) refreshRecordFor(ctx context.Context, f *file) {
+	if f.hasMissedInitSection {
+		r.readRecord(ctx, requiredRecordTimeout)
+	} else {
+		r.refreshRecord(ctx)
+	}
+}
+
+func (r *run) readRecord(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if stored, err := r.service.options.Metadata.GetEncoder(ctx, r.stream); err == nil {
 		r.adoptRecord(stored)
@@ -73,6 +90,8 @@ func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRec
 
 // swapRecord returns the stored record, which is next unless another write has preceded it.
 func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (metadata.EncoderRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
 	// A revoked key must not displace the record of its successor.
 	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
 		return metadata.EncoderRecord{}, err

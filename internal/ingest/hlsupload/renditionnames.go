@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
 )
 
 // singlePlaylist is not the name of a variant, since ffmpeg requires %v in those. A run with that name waits for no other playlist.
@@ -22,12 +23,11 @@ func (l listing) mayBeRendition() bool { return l.playlist != "" && l.playlist !
 
 // getRenditionName returns 720p for 720p.m3u8 and for 720p/index.m3u8.
 func (l listing) getRenditionName() string {
-	const maxNameBytes = 32
 	name := invalidNamePattern.ReplaceAllString(genericPlaylistPattern.ReplaceAllString(l.playlist, ""), "-")
 	if name == "" {
 		return "-"
 	}
-	return name[max(len(name)-maxNameBytes, 0):]
+	return name[max(len(name)-segment.MaxRenditionNameBytes, 0):]
 }
 
 // describeVariant returns what the entry tells about its variant.

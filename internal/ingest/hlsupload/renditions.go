@@ -1,12 +1,10 @@
 package hlsupload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -59,68 +57,6 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	return nil
 }
 
-// recoverRenditions takes the renditions from the newest segment, if that is of the run. So a run continues at another
-// server while etcd is down, or has lost the record.
-func (r *run) recoverRenditions(ctx context.Context) {
-	if newest, found := r.findNewestUpload(ctx, ""); found {
-		r.updateState(func() {
-			r.record.Renditions = nil
-			for _, declared := range newest.Renditions.ListRenditions() {
-				r.record.Renditions = append(r.record.Renditions, metadata.EncoderRendition{Rendition: declared})
-			}
-		})
-	}
-}
-
-// findNewestUpload returns the newest segment of a rendition, if that is of the run.
-func (r *run) findNewestUpload(ctx context.Context, rendition string) (newest metadata.EntryHeader, found bool) {
-	uploads, _ := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
-	for _, newest := range slices.Backward(uploads) {
-		if !newest.IsGap {
-			return newest, strings.HasPrefix(newest.BroadcastID, r.getRunID("").GetBroadcastPrefix()) && (rendition == "" || newest.GetRenditionName() == rendition)
-		}
-	}
-	return newest, false
-}
-
-// admitRenditionFile is admitFile for a file with a rendition.
-func (r *run) admitRenditionFile(ctx context.Context, f *file) (initSection []byte, err error) {
-	r.renewRecord(ctx)
-	if record := r.getRecord(); record.Refusal != "" {
-		return nil, r.newRefusal(record.Refusal)
-	}
-	return r.loadInitSection(ctx, f)
-}
-
-// loadInitSection returns the section that f lacks, if any.
-func (r *run) loadInitSection(ctx context.Context, f *file) ([]byte, error) {
-	getInitSection := func() (initSection []byte) {
-		r.readState(func() {
-			if initSection = r.record.InitSections[f.listing.initSection]; initSection == nil {
-				initSection = r.variants.recoveredInitSections[f.rendition]
-			}
-		})
-		return initSection
-	}
-	if !f.needsInitSection() {
-		return nil, nil
-	} else if getInitSection() == nil {
-		r.refreshRecord(ctx)
-	}
-	if initSection := getInitSection(); initSection != nil {
-		return initSection, nil
-	} else if newest, found := r.findNewestUpload(ctx, f.rendition); found && f.rendition != "" {
-		saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, f.rendition, newest.Number)
-		if err != nil {
-			return nil, err
-		}
-		initSection, _, _ = media.SplitMP4(saved.Body)
-		r.updateState(func() { r.variants.recoveredInitSections[f.rendition] = bytes.Clone(initSection) })
-		return initSection, nil
-	}
-	return nil, errInitSectionMissing
-}
-
 // declareRenditions completes the upload of f. The bitrates are measured, because ffmpeg sends the same headers with all variants.
 func (r *run) declareRenditions(f *file, upload *ingest.Upload) (err error) {
 	var declared []segment.Rendition
@@ -152,7 +88,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		return r.checkAlignment(last)
 	}
 	name := last.getRenditionName()
-	own := &ticket{runName: r.name, rendition: name, rank: last.sequence + 2}
+	own := &ticket{runName: r.name, rendition: name, rank: last.sequence + 2, receivedAt: time.Now()}
 	if err := r.addTicket(own); err != nil {
 		return err
 	}
@@ -164,7 +100,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		r.readState(func() {
 			isPending = slices.ContainsFunc(r.tickets, func(other *ticket) bool { return other.runName == r.name && other.rendition == "" && !other.isArriving })
 		})
-		if newest, found := r.findNewestUpload(ctx, name); (found && newest.Index >= last.sequence) || (!isPending && time.Since(startedAt) > 2*reorderTimeout) {
+		if newest, found := r.findNewestUpload(ctx, r.getRunID(""), name); (found && newest.Index >= last.sequence) || (!isPending && time.Since(startedAt) > 2*reorderTimeout) {
 			break
 		}
 	}

@@ -1,7 +1,6 @@
 package hlsupload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -33,8 +32,8 @@ import (
 
 const (
 	keyCheckTimeout = 5 * time.Second
-	// saveTimeout bounds the reordering and the retries of one file. It is below the time for which
-	// a directory node waits for a server.
+	// saveTimeout bounds the reordering and the retries of one file, unless its run is starting (deadline.go). It is below the
+	// time after which a directory node also sends the file to another server.
 	saveTimeout = 15 * time.Second
 	// encoderIdleTimeout exceeds the duration of every request.
 	encoderIdleTimeout = 5 * time.Minute
@@ -46,8 +45,6 @@ const (
 type Ingest interface {
 	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
-	ListUploads(ctx context.Context, stream string) ([]metadata.EntryHeader, error)
-	ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error)
 	ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error)
 	ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error)
 }
@@ -297,9 +294,7 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
-	defer cancel()
-	if err = source.applyPlaylist(ctx, parsed); err == nil {
+	if err = source.applyPlaylist(request.Context(), parsed); err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
@@ -339,6 +334,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	source.updateState(func() { own.isArriving = false })
+	own.receivedAt = time.Now()
 	return use(body, own)
 }
 
@@ -354,13 +350,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		return api.NewInvalidRequest("the initialization section has %d bytes, expected at most %d", len(initSection), media.MaxInitializationBytes)
 	}
 	if isMP4 && len(fragments) == 0 {
-		ctx, cancel := context.WithTimeout(request.Context(), api.InitializationSectionTimeout)
-		defer cancel()
-		r.updateState(func() { own.rank = 0 })
-		r.waitForEarlierRuns(ctx)
-		r.waitForTurn(ctx, own, time.Now()) // The files of the previous run still need their record.
-		r.removeTicket(own)
-		if err = r.storeInitSection(ctx, name, bytes.Clone(initSection)); err == nil {
+		if err = r.acceptInitSection(request.Context(), name, initSection, own); err == nil {
 			writer.WriteHeader(http.StatusNoContent)
 		}
 		return err
@@ -375,9 +365,7 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		writer.WriteHeader(http.StatusAccepted)
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), saveTimeout)
-	defer cancel()
-	result, err := r.saveFile(ctx, complete, own)
+	result, err := r.saveFile(request.Context(), complete, own)
 	if err == nil {
 		result.WriteAcknowledgement(writer)
 	}

@@ -50,7 +50,7 @@ func (*fakeCluster) EndRun(context.Context, string, string, ownership.RunFile, u
 	return nil
 }
 
-func (*fakeCluster) ListUploads(context.Context, string) ([]metadata.EntryHeader, error) {
+func (*fakeCluster) ListRenditionUploads(context.Context, string, string) ([]metadata.EntryHeader, error) {
 	return nil, nil
 }
 

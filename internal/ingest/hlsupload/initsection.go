@@ -1,0 +1,115 @@
+package hlsupload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	maxInitSectionCount = 16
+	maxInitSectionBytes = 2 * media.MaxInitializationBytes
+)
+
+var errInitSectionMissing = errors.New("the initialization section has not arrived")
+
+// acceptInitSection stores an initialization section in the turn of own.
+func (r *run) acceptInitSection(ctx context.Context, fileName string, initSection []byte, own *ticket) error {
+	ctx, cancel := context.WithTimeout(ctx, api.InitializationSectionTimeout)
+	defer cancel()
+	r.updateState(func() { own.rank = 0; r.pendingInitSectionCount++ })
+	defer r.updateState(func() { r.pendingInitSectionCount-- })
+	r.waitForEarlierRuns(ctx)
+	r.waitForTurn(ctx, own, time.Now()) // The files of the previous run still need their record.
+	r.removeTicket(own)
+	return r.storeInitSection(ctx, fileName, bytes.Clone(initSection))
+}
+
+// isInitSectionOverdue reports whether a file that has waited since startedAt can expect no initialization section.
+func (r *run) isInitSectionOverdue(startedAt time.Time) (isOverdue bool) {
+	r.readState(func() {
+		isOverdue = r.pendingInitSectionCount == 0 && time.Since(timing.GetLater(startedAt, r.steppedAt)) >= arrivalTimeout
+	})
+	return isOverdue
+}
+
+func countInitSectionBytes(record metadata.EncoderRecord) (byteCount int) {
+	for _, initSection := range record.InitSections {
+		byteCount += len(initSection)
+	}
+	return byteCount
+}
+
+// storeInitSection adds the initialization section with fileName to the run's record. It retries until ctx ends, also across a restore of etcd.
+func (r *run) storeInitSection(ctx context.Context, fileName string, initSection []byte) error {
+	for {
+		if record := r.getRecord(); record.Refusal != "" {
+			return r.newRefusal(record.Refusal)
+		} else if bytes.Equal(record.GetInitSection(fileName), initSection) { // -hls_fmp4_init_resend repeats the section with each file.
+			return nil
+		}
+		attempt, cancel := context.WithTimeout(ctx, saveTimeout)
+		err := r.updateInTurn(attempt, func(record *metadata.EncoderRecord) error { return addInitSection(record, fileName, initSection) })
+		cancel()
+		if delay, isTransient := getRetryDelay(err); err != nil && (!isTransient || !timing.SleepFor(ctx, delay)) {
+			return err
+		}
+		if latest := r.service.getLatestService(); latest != r.service {
+			r = latest.useEncoder(r.stream, r.key).openRun(r.name)
+		}
+	}
+}
+
+func addInitSection(record *metadata.EncoderRecord, fileName string, initSection []byte) error {
+	switch known := record.GetInitSection(fileName); {
+	case bytes.Equal(known, initSection):
+	case known != nil:
+		record.Refusal = describeReuse(fileName)
+	case len(record.InitSections) >= maxInitSectionCount || countInitSectionBytes(*record)+len(initSection) > maxInitSectionBytes:
+		return api.NewInvalidRequest("file %.60q exceeds the limit of %d initialization sections with %d bytes in all", fileName, maxInitSectionCount, maxInitSectionBytes)
+	case record.InitSections == nil:
+		record.InitSections = map[string][]byte{fileName: initSection}
+	default:
+		record.InitSections[fileName] = initSection
+	}
+	return nil
+}
+
+// loadInitSection returns the initialization section that f lacks, if any.
+func (r *run) loadInitSection(ctx context.Context, f *file) ([]byte, error) {
+	getInitSection := func() (initSection []byte) {
+		r.readState(func() {
+			if f.rendition == "" && !r.record.HasRenditions() {
+				initSection = r.record.GetInitSection(r.record.Variant.InitSection)
+			} else if initSection = r.record.InitSections[f.listing.initSection]; initSection == nil {
+				initSection = r.variants.recoveredInitSections[f.rendition]
+			}
+		})
+		return initSection
+	}
+	if !f.needsInitSection() {
+		return nil, nil
+	} else if getInitSection() == nil {
+		r.refreshRecordFor(ctx, f)
+	}
+	if initSection := getInitSection(); initSection != nil {
+		return initSection, nil
+	} else if f.rendition == "" {
+		return nil, errInitSectionMissing
+	}
+	newest, found := r.findNewestUpload(ctx, r.getRunID(""), f.rendition)
+	if !found {
+		return nil, errInitSectionMissing
+	}
+	initSection, err := r.readSavedInitSection(ctx, f.rendition, newest.Number)
+	if err == nil {
+		r.updateState(func() { r.variants.recoveredInitSections[f.rendition] = initSection })
+	}
+	return initSection, err
+}

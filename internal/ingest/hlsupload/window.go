@@ -1,0 +1,67 @@
+package hlsupload
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+)
+
+// The window repeats what the record says about a run. So a run continues at another server while etcd is down, or has lost the record.
+
+// findNewestUpload returns the newest segment of a rendition, or of the only one for "", if that is of the run with id.
+func (r *run) findNewestUpload(ctx context.Context, id metadata.RunID, rendition string) (newest metadata.EntryHeader, found bool) {
+	uploads, _ := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
+	for _, newest := range slices.Backward(uploads) {
+		if !newest.IsGap {
+			return newest, strings.HasPrefix(newest.BroadcastID, id.GetBroadcastPrefix()) && (rendition == "" || newest.GetRenditionName() == rendition)
+		}
+	}
+	return newest, false
+}
+
+// readSavedInitSection returns the initialization section with which a segment was saved.
+func (r *run) readSavedInitSection(ctx context.Context, rendition string, number uint64) ([]byte, error) {
+	saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, rendition, number)
+	if err != nil {
+		return nil, err
+	}
+	initSection, _, _ := media.SplitMP4(saved.Body)
+	return bytes.Clone(initSection), nil
+}
+
+// recoverRenditions takes the renditions from the newest segment, if that is of the run.
+func (r *run) recoverRenditions(ctx context.Context) {
+	if newest, found := r.findNewestUpload(ctx, r.getRunID(""), ""); found {
+		r.updateState(func() {
+			r.record.Renditions = nil
+			for _, declared := range newest.Renditions.ListRenditions() {
+				r.record.Renditions = append(r.record.Renditions, metadata.EncoderRendition{Rendition: declared})
+			}
+		})
+	}
+}
+
+// recoverVariant takes the only variant and its initialization section from the newest segment, if that is of the run and the variant of f.
+func (r *run) recoverVariant(ctx context.Context, f *file) {
+	newest, found := r.findNewestUpload(ctx, r.getRunID(f.pattern), "")
+	if !found {
+		return
+	}
+	var initSections map[string][]byte
+	if f.needsInitSection() {
+		initSection, err := r.readSavedInitSection(ctx, "", newest.Number)
+		if err != nil {
+			return
+		}
+		initSections = map[string][]byte{"": initSection}
+	}
+	r.updateState(func() {
+		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists() {
+			r.record.Variant, r.record.InitSections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, initSections
+		}
+	})
+}
