@@ -36,8 +36,14 @@ func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	// Without TCP flags, the peer has what Linux and its packages set.
 	peerOptions := c.Options
 	peerOptions.CongestionControl = cmp.Or(c.CongestionControl, "cubic")
-	if !slices.ContainsFunc(parsed.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == "initial-window" }) {
+	isFlagGiven := func(name string) bool {
+		return slices.ContainsFunc(parsed.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == name })
+	}
+	if !isFlagGiven("initial-window") {
 		peerOptions.InitialWindow = kernelInitialWindow
+	}
+	if !isFlagGiven("tso-rtt-log") {
+		peerOptions.TSORTTLog = 0
 	}
 	for _, factor := range c.BalanceFactors {
 		if factor <= 100 {

@@ -53,7 +53,7 @@ type Options struct {
 	LeaveAfterJoin    bool          `help:"A raid's viewers leave after their first segment, which measures many joins on idle links."`
 	Raids             int           `help:"Consecutive raids, each on a new stream." default:"7"`
 	CongestionControl string        `help:"Congestion control of all senders of both stacks. Default: Bitlark's servers choose theirs, and all others use CUBIC."`
-	TSORTTLog         int           `name:"tso-rtt-log" help:"The net.ipv4.tcp_tso_rtt_log of both stacks. Default: bursts of 8 packets."`
+	TSORTTLog         int           `name:"tso-rtt-log" help:"The net.ipv4.tcp_tso_rtt_log of both stacks, or 0 for bursts of 8 packets. Default: 14 for Bitlark, as deployed, and 0 for the peer." default:"14"`
 	LossPercent       float64       `help:"Random loss of the packets to and from each viewer."`
 }
 
