@@ -48,3 +48,5 @@ After the first, all 51 acknowledged segments of a running stream were listed, a
 | `--check` warns of the congestion window, a namespace refuses `rmem_max`, and the ingress's user must read its TLS files | One sentence each |
 
 The Home and End keys, the fields `links` and `loss`, a drain during a restore and the conditions of `bitlark remove` are back, because users act on them.
+
+`test/deployment/run.sh` had hidden the first failure, because it waited for the nodes itself. It now runs the check straight after `init`.

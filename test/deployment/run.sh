@@ -74,8 +74,8 @@ run_on_hosts "a b c" "$install_block" "bitlark server --config /etc/bitlark/serv
   "$(read_block install '2. Install on each host' 3)"
 run_on_hosts a 'until bitlark status --url http://$HOST:8080 2>&1 | grep "bitlark etcd init"; do sleep 0.5; done' \
   "$(read_block install '2. Install on each host' 4)"
-wait_for_nodes http 6
 run_on_hosts a "$(read_block install '3. Check it')" "[ \$(bitlark status --json | grep -c '\"initial_window\": 64') = 3 ]"
+wait_for_nodes http 6
 
 echo "Turn on HTTPS, and scrape every role"
 run_on_hosts "a b c" "$https_block" "$restart_block"
