@@ -149,3 +149,13 @@ func TestSilenceAloneMovesNoViewer(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinThatIsRefusedDuringATakeoverReturnsSoon(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["a"].isPartitioned.Store(true)
+		time.Sleep(timeouts.MaxProofAge)
+		if actual := f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable).Header().Get("Retry-After"); actual != "1" {
+			t.Errorf("Retry-After = %s, expected 1", actual)
+		}
+	})
+}

@@ -110,6 +110,9 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if request.Kind != placement.ViewerNew {
 		return refusal.WithRetryAfter(service.slots.scheduleRetry())
 	}
+	if reason == causeStale && !isSaturated { // A takeover may end at any moment, and then has capacity for all of its joins.
+		return refusal.WithRetryAfter(timeouts.ResumeAllowance)
+	}
 	retryAt := time.Now().Add(cmp.Or(retryAfter, rand.N(maxRetryJitter)))
 	if isSaturated { // A held request costs nothing, and slows a client that ignores the hint.
 		timing.SleepFor(ctx, time.Until(s.getHoldDeadline()))
