@@ -109,6 +109,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [raid-at-the-floor](raid-at-the-floor.md): A raid's joins at the floor
 - [raid-comparison](raid-comparison.md): What the raid figure is compared with
 - [raid-tails](raid-tails.md): The raid's tail on real processes
+- [raids-in-a-partition](raids-in-a-partition.md): A server that is cut off redirects without a lookup
 - [real-peer-comparison](real-peer-comparison.md): A raid against HAProxy and nginx, on real TCP
 - [recovery-order](recovery-order.md): One order for recovery, on the CPU too
 - [refused-fetch-pins](refused-fetch-pins.md): A refused fetch pins its segment
@@ -128,6 +129,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [restart-recovery](restart-recovery.md): Returning after a restart of the whole cluster
 - [restore-waits-in-the-fence](restore-waits-in-the-fence.md): A restore waits inside the fence
 - [resumed-bodies](resumed-bodies.md): Resuming a broken body
+- [resumes-on-busy-cores](resumes-on-busy-cores.md): Where a mass resume on busy cores spends its time
 - [retry-budget](retry-budget.md): The viewer's retry budget
 - [review-of-limits-and-replaced-tests](review-of-limits-and-replaced-tests.md): Review of the limits and the replaced tests
 - [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
