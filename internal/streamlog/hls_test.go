@@ -21,6 +21,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/media"
@@ -34,13 +35,14 @@ import (
 // hlsCluster runs an hlsupload.Service on each server, and is their hlsupload.Metadata.
 type hlsCluster struct {
 	streamlog.HLSTestCluster
-	t          *testing.T
-	muxes      []*access.Mux
-	pending    sync.WaitGroup
-	keyVersion atomic.Int64
-	isEtcdDown atomic.Bool
-	etcdDelay  time.Duration
-	userAgent  string
+	t           *testing.T
+	muxes       []*access.Mux
+	pending     sync.WaitGroup
+	keyVersion  atomic.Int64
+	isEtcdDown  atomic.Bool
+	isOwnerBusy atomic.Bool
+	etcdDelay   time.Duration
+	userAgent   string
 	// blockedUntil delays the uploads of each server.
 	blockedUntil [4]time.Time
 	log          strings.Builder
@@ -54,10 +56,15 @@ type hlsCluster struct {
 type blockedIngest struct {
 	hlsupload.Ingest
 	blockedUntil *time.Time
+	// isOwnerBusy refuses each upload, as another broadcast of the stream does.
+	isOwnerBusy *atomic.Bool
 }
 
 func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
 	time.Sleep(time.Until(*b.blockedUntil))
+	if b.isOwnerBusy.Load() {
+		return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemStreamBusy, "planted")
+	}
 	return b.Ingest.UploadSegment(ctx, upload)
 }
 
@@ -69,7 +76,7 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
-				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index]}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
+				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}).RegisterRoutes(c.muxes[index])
 		}
@@ -447,4 +454,35 @@ func TestDurationAndContinuityComeFromTheMedia(t *testing.T) {
 			c.t.Errorf("durations and discontinuities = %q with error %v, expected %q", actual, err, expected)
 		}
 	})
+}
+
+// After a file has timed out, each later one gets its turn just before its own deadline.
+func TestRunContinuesAfterItsFilesHaveTimedOut(t *testing.T) {
+	const outageDuration, runDuration = 22 * time.Second, 60 * time.Second
+	for _, interval := range []time.Duration{time.Second, 2 * time.Second} {
+		for _, savedCount := range []int{0, 1} {
+			runWithHLSCluster(t, func(c *hlsCluster) {
+				c.putFiles(0, "A")
+				for index := range savedCount {
+					c.putFiles(0, fmt.Sprint("a", index))
+				}
+				c.isOwnerBusy.Store(true)
+				time.AfterFunc(outageDuration, func() { c.isOwnerBusy.Store(false) })
+				var expected []string
+				for index := range int(runDuration / interval) {
+					c.putLater(time.Duration(index)*interval, 0, fmt.Sprint("a", savedCount+index))
+					c.pending.Go(func() {
+						time.Sleep(time.Duration(index) * interval)
+						c.putFile(0, "1/index.m3u8", fmt.Sprintf("#EXTM3U\n#EXTINF:2.0,\nother\n#EXTINF:2.0,\nindex%d.m4s\n", savedCount+index))
+					})
+					if time.Duration(index)*interval >= outageDuration-13*time.Second {
+						expected = append(expected, fmt.Sprint("Aa", savedCount+index))
+					}
+				}
+				if saved := c.describeSaved(); !strings.HasSuffix(saved, strings.Join(expected, " ")) {
+					c.t.Errorf("files of %v: saved %q, expected it to end with %q", interval, saved, expected)
+				}
+			})
+		}
+	}
 }
