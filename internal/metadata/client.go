@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/recovery"
+	"bitlark.example/bitlark/internal/transport/credentials"
 )
 
 // The keys that only this package uses; package store has the others.
@@ -35,6 +36,8 @@ type Options struct {
 	TLS    *tls.Config
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
+	// Secrets sign the stream keys; see ErrIssuedKeyUnverified. It may be nil.
+	Secrets credentials.Secrets
 	// Position is the last result of GetPosition in an earlier process of this node, or zero.
 	Position Position
 	// KeyTable is the stored table of an earlier process of this node, or nil.
@@ -82,7 +85,7 @@ func NewClient(options Options) (*Client, error) {
 	}
 	shared, retained := subject{etcd, options.Logger, options.Self.ID}, newHistoryKeeper(options.RetainedHistory)
 	client := &Client{
-		subject: shared, Membership: newMembership(shared, options, retained), KeyStore: newKeyStore(shared, options.KeyTable),
+		subject: shared, Membership: newMembership(shared, options, retained), KeyStore: newKeyStore(shared, options.KeyTable, options.Secrets.DeriveKeys("stream key")),
 		EncoderStore: &EncoderStore{subject: shared}, EventStore: &EventStore{shared},
 	}
 	client.StreamStore = &StreamStore{subject: shared, keys: client.KeyStore, retained: retained, barrier: store.NewWatchBarrier()}

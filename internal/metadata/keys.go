@@ -46,10 +46,11 @@ type KeyStore struct {
 	cache       *keyCache
 	keyReads    *semaphore.Weighted // See readUnverifiedKey.
 	keyFollower *keyFollower
+	signer      keySigner
 }
 
-func newKeyStore(shared subject, records []KeyTableRecord) *KeyStore {
-	keys := &KeyStore{subject: shared, cache: &keyCache{entries: make(map[string]cachedKey)}, keyReads: semaphore.NewWeighted(maxKeyReads)}
+func newKeyStore(shared subject, records []KeyTableRecord, signer keySigner) *KeyStore {
+	keys := &KeyStore{subject: shared, signer: signer, cache: &keyCache{entries: make(map[string]cachedKey)}, keyReads: semaphore.NewWeighted(maxKeyReads)}
 	keys.keyFollower = newKeyFollower(keys, records)
 	return keys
 }
@@ -65,6 +66,9 @@ func (c *KeyStore) VerifyKey(ctx context.Context, stream, key string) error {
 	if !cached.matchesKey(key) {
 		// Without etcd, a key that differs from the cached one may be its replacement.
 		if err := c.readUnverifiedKey(ctx, stream); err != nil {
+			if c.signer.hasIssuedKey(stream, key) {
+				err = fmt.Errorf("%w, but may be replaced: %w", ErrIssuedKeyUnverified, err)
+			}
 			return fmt.Errorf("verify key of stream %q: %w", stream, err)
 		}
 	} else if !isWatched {

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -25,7 +24,7 @@ const (
 
 // RotateKey returns a new key for stream and revokes the earlier one. etcd holds only its digest.
 func (c *CommandStore) RotateKey(ctx context.Context, stream string) (string, error) {
-	key := rand.Text()
+	key := c.keys.signer.issueKey(stream)
 	err := c.commitCommand(ctx, stream, commandRotateKey, func(current KeyEntry) (streamChange, error) {
 		return streamChange{
 			key: &StreamKey{Digest: computeKeyDigest(key), Order: c.getNextOrder(current.Key)}, revokesKey: current.Key.Digest != nil,

@@ -142,7 +142,7 @@ func (m *member) connectCluster(ctx context.Context, settings config.Node, own i
 	}
 	m.metadata, err = metadata.NewClient(metadata.Options{
 		Self: m.self, Endpoints: settings.EtcdEndpoints, TLS: m.etcdTLS, Dial: m.Dial, Logger: m.Logger,
-		Position: own.position, KeyTable: keyTable, RetainedHistory: retainedHistory,
+		Secrets: m.secrets, Position: own.position, KeyTable: keyTable, RetainedHistory: retainedHistory,
 		IsExternal: !m.HasEmbeddedEtcd && config.IsEtcdExternal(settings.EtcdEndpoints, settings.EtcdTLS),
 		IsRunning:  newBootProbe(peerOptions), HasStopped: newStopProbe(peerOptions), DialMember: peerOptions.DialMember,
 	})

@@ -76,7 +76,7 @@ type Service struct {
 	options    Options
 	rejections *prometheus.CounterVec
 	lostCount  prometheus.Counter
-	keyWaiters keyWaiters
+	keyWaiters keyWaiterPools
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[encoderKey]*encoder
@@ -90,7 +90,7 @@ func New(options Options) *Service {
 	factory := promauto.With(options.Metrics)
 	return &Service{
 		options:    options,
-		keyWaiters: newKeyWaiters(),
+		keyWaiters: keyWaiterPools{issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int)},
 		encoders:   make(map[encoderKey]*encoder),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
@@ -252,14 +252,16 @@ func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Req
 	if _, isTransient := getRetryDelay(err); !isTransient {
 		return stream, err
 	}
-	release, refusal := s.keyWaiters.admitRequest(writer, request, buffersBody)
+	waiters, releasePool := s.keyWaiters.selectWaiters(stream, err)
+	defer releasePool()
+	release, refusal := waiters.admitRequest(writer, request, buffersBody)
 	if release == nil {
 		return stream, cmp.Or(refusal, err)
 	}
 	defer release()
-	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay) && s.keyWaiters.checks.Acquire(ctx, 1) == nil; _, isTransient = getRetryDelay(err) {
+	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay) && waiters.checks.Acquire(ctx, 1) == nil; _, isTransient = getRetryDelay(err) {
 		err = s.verifyKey(ctx, stream, request.PathValue("key"))
-		s.keyWaiters.checks.Release(1)
+		waiters.checks.Release(1)
 	}
 	return stream, err
 }

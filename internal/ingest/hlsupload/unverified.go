@@ -2,13 +2,16 @@ package hlsupload
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
@@ -20,7 +23,9 @@ const (
 	// maxWaitingInitSectionBytes bounds the memory of the waiting sections. Each also counts requestOverheadBytes.
 	maxWaitingInitSectionBytes = 128 << 20
 	requestOverheadBytes       = 32 << 10
-	maxPrefixBytes             = media.MaxInitializationBytes + 1
+	// maxIssuedWaiterCount keeps the replaced keys of one stream from filling the budget of issued keys.
+	maxIssuedWaiterCount = 32
+	maxPrefixBytes       = media.MaxInitializationBytes + 1
 )
 
 // keyWaiters bounds the requests that wait for etcd to verify their key. Initialization sections have their own
@@ -31,6 +36,31 @@ type keyWaiters struct {
 
 func newKeyWaiters() keyWaiters {
 	return keyWaiters{semaphore.NewWeighted(maxWaitingInitSectionBytes), semaphore.NewWeighted(maxKeyWaiterCount), semaphore.NewWeighted(maxKeyWaiterCount)}
+}
+
+// keyWaiterPools gives the keys that the cluster has issued their own keyWaiters, which other keys cannot fill.
+type keyWaiterPools struct {
+	issued, unknown keyWaiters
+
+	mu           sync.Mutex // Guards issuedCounts.
+	issuedCounts map[string]int
+}
+
+// selectWaiters returns the budget of a request for stream whose key has got keyErr. The caller must call release.
+func (w *keyWaiterPools) selectWaiters(stream string, keyErr error) (waiters keyWaiters, release func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !errors.Is(keyErr, metadata.ErrIssuedKeyUnverified) || w.issuedCounts[stream] >= maxIssuedWaiterCount {
+		return w.unknown, func() {}
+	}
+	w.issuedCounts[stream]++
+	return w.issued, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.issuedCounts[stream]--; w.issuedCounts[stream] == 0 {
+			delete(w.issuedCounts, stream)
+		}
+	}
 }
 
 // admitRequest returns a function that ends the wait of request, or nil if request must not wait. The error is that of reading the body.

@@ -3,6 +3,7 @@ package hlsupload
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,16 +17,21 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/media"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 const unverifiedOutageDuration = 10 * time.Second
 
 // uncachedKeyCluster cannot reject a wrong key before etcdReturnsAt.
-type uncachedKeyCluster struct{ *fakeCluster }
+type uncachedKeyCluster struct {
+	*fakeCluster
+	issuedKeys []string
+}
 
 func (u uncachedKeyCluster) VerifyKey(ctx context.Context, stream, key string) error {
-	if time.Now().Before(u.etcdReturnsAt) {
+	if time.Now().Before(u.etcdReturnsAt) && slices.Contains(u.issuedKeys, key) {
+		return errors.Join(metadata.ErrIssuedKeyUnverified, errOutage)
+	} else if time.Now().Before(u.etcdReturnsAt) {
 		return errOutage
 	}
 	return u.fakeCluster.VerifyKey(ctx, stream, key)
@@ -38,18 +44,22 @@ func sendInitSectionAfterUploads(t *testing.T, bodySizes []int) (status int) {
 }
 
 // sendInitSectionAfterBodies is sendInitSectionAfterUploads with bodies that repeat content.
-func sendInitSectionAfterBodies(t *testing.T, content []byte, bodySizes []int) (status int) {
+func sendInitSectionAfterBodies(t *testing.T, content []byte, bodySizes []int, issuedKeys ...string) (status int) {
 	synctest.Test(t, func(*testing.T) {
 		cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(unverifiedOutageDuration)}
 		server := newTestServer(cluster)
-		server.options.Metadata, server.options.MaxSegmentBytes = uncachedKeyCluster{cluster}, 16<<20
+		server.options.Metadata, server.options.MaxSegmentBytes = uncachedKeyCluster{cluster, issuedKeys}, 16<<20
 		var requests sync.WaitGroup
 		for index, size := range bodySizes {
 			parts := []io.Reader{bytes.NewReader(content[:size%len(content)])}
 			for range size / len(content) {
 				parts = append(parts, bytes.NewReader(content))
 			}
-			request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/ingest/other%d/wrong/part0.mp4", index), io.MultiReader(parts...))
+			streamIndex := index
+			if slices.Contains(issuedKeys, "wrong") { // A replaced key is issued for one stream.
+				streamIndex = 0
+			}
+			request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/ingest/other%d/wrong/part0.mp4", streamIndex), io.MultiReader(parts...))
 			request.ContentLength = int64(size)
 			requests.Go(func() { server.mux.ServeHTTP(httptest.NewRecorder(), request) })
 			synctest.Wait()
@@ -77,22 +87,19 @@ func TestAnyNumberOfUnverifiedUploadsDoesNotDisplaceAnInitSection(t *testing.T) 
 
 func TestInitSectionsWithWrongKeysDoNotDisplaceAValidInitSection(t *testing.T) {
 	initSection := []byte(formatBox("moov", "other"))
-	sendAfterInitSections := func(initSectionCount int) int {
-		return sendInitSectionAfterBodies(t, initSection, slices.Repeat([]int{len(initSection)}, initSectionCount))
-	}
 	capacity := maxWaitingInitSectionBytes / (requestOverheadBytes + len(initSection))
-	if status := sendAfterInitSections(capacity); status != http.StatusNoContent {
-		t.Errorf("status of init.mp4 after %d sections = %d, expected 204", capacity, status)
-	}
-	status := sendAfterInitSections(capacity + maxKeyWaiterCount)
-	if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
-		t.Fatalf("status of init.mp4 after %d sections = %d, expected 204 or 503", capacity+maxKeyWaiterCount, status)
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if status != http.StatusNoContent {
-			t.Errorf("status of init.mp4 after %d sections = %d, expected 204", capacity+maxKeyWaiterCount, status)
+	for _, test := range []struct {
+		count      int
+		issuedKeys []string
+	}{
+		{capacity, nil}, // The valid key is of a release without signatures.
+		{capacity + maxKeyWaiterCount, []string{"key"}},
+		{capacity + maxKeyWaiterCount, []string{"key", "wrong"}},
+	} {
+		if status := sendInitSectionAfterBodies(t, initSection, slices.Repeat([]int{len(initSection)}, test.count), test.issuedKeys...); status != http.StatusNoContent {
+			t.Errorf("status of init.mp4 after %d sections, with the issued keys %q = %d, expected 204", test.count, test.issuedKeys, status)
 		}
-	})
+	}
 }
 
 // Only the start of the body is read before the key is checked.

@@ -33,7 +33,8 @@ type Budget struct {
 
 	mu sync.Mutex // Guards the pools, their accounts and their uploads.
 	// The pools are separate, so a client without a key cannot abort a verified upload.
-	verified, unverified pool
+	// issued has the keys with metadata.ErrIssuedKeyUnverified, in one account for each stream.
+	verified, issued, unverified pool
 }
 
 type pool struct {
@@ -53,6 +54,7 @@ func NewBudget(maxBodyBytes int) *Budget {
 	return &Budget{
 		streamLimitBytes: streamBodyCount * bodyBytes,
 		verified:         pool{limitBytes: verifiedBodyCount * bodyBytes, accounts: make(map[string]*account)},
+		issued:           pool{limitBytes: unverifiedBodyCount * bodyBytes, accounts: make(map[string]*account)},
 		unverified:       pool{limitBytes: unverifiedBodyCount * bodyBytes, accounts: make(map[string]*account)},
 	}
 }

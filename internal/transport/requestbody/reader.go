@@ -18,7 +18,8 @@ type KeyVerifier interface {
 
 // Reader checks a stream key before it buffers a body. A key that cannot be verified in time is
 // left to the stream's owner, so a broadcast can change nodes while etcd is unreachable. The
-// bodies of such requests share one memory limit. A Reader is safe for concurrent use.
+// bodies of such requests share two memory limits, one of which is for keys that the cluster has issued.
+// A Reader is safe for concurrent use.
 type Reader struct {
 	keys            KeyVerifier
 	keyCheckTimeout time.Duration
@@ -39,7 +40,9 @@ func (r *Reader) UseBody(writer http.ResponseWriter, request *http.Request, stre
 		return api.NewInvalidKeyProblem(stream)
 	}
 	upload := r.budget.BeginUpload(stream, key)
-	if keyErr != nil {
+	if errors.Is(keyErr, metadata.ErrIssuedKeyUnverified) {
+		upload = r.budget.newUpload(&r.budget.issued, stream, "")
+	} else if keyErr != nil {
 		upload = r.budget.newUpload(&r.budget.unverified, stream, key)
 	}
 	defer upload.Close()

@@ -24,6 +24,8 @@ func (fakeKeys) VerifyKey(ctx context.Context, _, key string) error {
 	switch key {
 	case "valid":
 		return nil
+	case "issued":
+		return metadata.ErrIssuedKeyUnverified
 	case "invalid":
 		return metadata.ErrInvalidKey
 	}
@@ -55,6 +57,7 @@ func TestUnverifiedBodiesShareOneMemoryLimit(t *testing.T) {
 		}
 		checkUpload("unverified", 1, http.StatusServiceUnavailable, func() {})
 		checkUpload("valid", maxTestBytes, http.StatusOK, func() {})
+		checkUpload("issued", maxTestBytes, http.StatusOK, func() {})
 		checkUpload("invalid", 1, http.StatusUnauthorized, func() {})
 		checkUpload("", 1, http.StatusUnauthorized, func() {})
 	}
