@@ -31,6 +31,9 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 			"a": hangHandshake, "near": newDistantNode(40*time.Millisecond, newRedirectingNode("far")),
 			"far": newDistantNode(130*time.Millisecond, newRedirectingNode("b")), "b": newDistantNode(40*time.Millisecond, newDelayedNode(600*time.Millisecond, serveNextSegment)),
 		}},
+		"on a link of 40 kbit/s": {0, map[string]fakeNode{
+			"a": hangHandshake, "near": newDistantNode(200*time.Millisecond, newRedirectingNode("b")), "b": newDistantNode(300*time.Millisecond, serveNextSegment),
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -56,7 +59,7 @@ func TestViewerResumesInTimeAfterAnyFailureOfItsServer(t *testing.T) {
 						t.Errorf("the resume took %v, expected at most %v", elapsed, resumeBound)
 					}
 				}
-				if name != "with a silent entry too" && name != "through distant redirects" {
+				if name != "with a silent entry too" && name != "through distant redirects" && name != "on a link of 40 kbit/s" {
 					assertPromise(t)
 				} else {
 					knownissue.ExpectFailure(t, assertPromise)

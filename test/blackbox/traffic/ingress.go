@@ -148,19 +148,7 @@ func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 	random := l.newRandom(stream.profile)
 	for index := random.IntN(len(l.cluster.Ingresses)); ctx.Err() == nil; WaitForDuration(ctx, keyframeInterval) {
 		index = (index + 1) % len(l.cluster.Ingresses)
-		program, outputArguments := "ffmpeg", []string{"-f", "flv", l.cluster.RTMPURLs[index] + "/" + stream.name + "." + stream.key}
-		node := l.cluster.Ingresses[index]
-		switch stream.profile {
-		case "hls-muxer":
-			node = drawElement(random, l.cluster.ListNodes(deployment.RoleDirectory))
-			outputArguments = strings.Fields(fmt.Sprintf("-f hls -hls_time 2 -method PUT -ignore_io_errors 1 %s/ingest/%s/%s/%d/index.m3u8",
-				node.URL, stream.name, stream.key, time.Now().UnixNano()))
-			outputArguments = append([]string{"-headers", fmt.Sprint("Bitlark-Bitrate: ", l.options.BitrateBps)}, outputArguments...)
-		case "srt":
-			outputArguments = []string{"-f", "mpegts", l.cluster.SRTURLs[index] + "?latency=2000000&connect_timeout=10000&streamid=" + stream.name + "." + stream.key}
-		case "multitrack":
-			program, outputArguments = l.options.MultitrackEncoder, append(strings.Fields("-map 0:v -map 0:v -map 0:a"), outputArguments...)
-		}
+		node, program, outputArguments := l.buildEncoderOutput(stream, index, random)
 		position := l.getOffset().Truncate(keyframeInterval) + keyframeInterval
 		connection := history.Exchange{
 			Kind: history.KindConnection, Client: "encoder-" + stream.name, Stream: stream.name, Node: node.ID,
@@ -177,6 +165,26 @@ func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 		cancel()
 		l.ingressEvents.addEvent(history.IngressEvent{Exchange: connection})
 	}
+}
+
+// buildEncoderOutput returns the node to which the stream's encoder sends, its program, and the arguments of its output.
+func (l *Load) buildEncoderOutput(stream *stream, ingressIndex int, random *rand.Rand) (node deployment.Node, program string, arguments []string) {
+	node, streamKey := l.cluster.Ingresses[ingressIndex], stream.name+"."+stream.key
+	switch rtmpOutput := []string{"-f", "flv", l.cluster.RTMPURLs[ingressIndex] + "/" + streamKey}; stream.profile {
+	case "rtmp":
+		return node, "ffmpeg", rtmpOutput
+	case "multitrack":
+		return node, l.options.MultitrackEncoder, append(strings.Fields("-map 0:v -map 0:v -map 0:a"), rtmpOutput...)
+	case "srt":
+		return node, "ffmpeg", []string{"-f", "mpegts", l.cluster.SRTURLs[ingressIndex] + "?latency=2000000&connect_timeout=10000&streamid=" + streamKey}
+	}
+	node, playlist := drawElement(random, l.cluster.ListNodes(deployment.RoleDirectory)), "index"
+	arguments = append(strings.Fields("-f hls -hls_time 2 -method PUT -ignore_io_errors 1 -headers"), fmt.Sprint("Bitlark-Bitrate: ", l.options.BitrateBps))
+	if stream.watchedRendition != "" {
+		arguments = append(arguments, strings.Fields("-map 0:v -map 0:v -map 0:a -map 0:a -var_stream_map")...)
+		arguments, playlist = append(arguments, "v:0,a:0,name:first v:1,a:1,name:"+stream.watchedRendition), "%v"
+	}
+	return node, "ffmpeg", append(arguments, fmt.Sprintf("%s/ingest/%s/%s/%d/%s.m3u8", node.URL, stream.name, stream.key, time.Now().UnixNano(), playlist))
 }
 
 func (l *Load) watchIngressStream(ctx context.Context, exchange history.Exchange, rendition string, usesParts bool) {

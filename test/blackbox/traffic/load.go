@@ -38,7 +38,7 @@ type Options struct {
 	HasParts bool
 	// HasAccessChanges adds streams that become private and public, lose their keys and are taken down.
 	HasAccessChanges bool
-	// HasIngress adds three streams from ffmpeg: over RTMP, over SRT, and from its HLS muxer to a directory node.
+	// HasIngress adds streams from ffmpeg: over RTMP, over SRT, and from its HLS muxer with one and two variants.
 	HasIngress bool
 	// MultitrackEncoder is the path of ffmpeg 8 or later. With HasIngress it adds an RTMP stream with two video tracks.
 	MultitrackEncoder string
@@ -101,7 +101,7 @@ func NewLoad(ctx context.Context, cluster *deployment.Cluster, options Options) 
 		}
 	}
 	if options.HasIngress {
-		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}, {profile: "hls-muxer"}}
+		load.ingressStreams = []*stream{{profile: "rtmp"}, {profile: "srt"}, {profile: "hls-muxer"}, {profile: "hls-variants", watchedRendition: "second"}}
 		if options.MultitrackEncoder != "" {
 			load.ingressStreams = append(load.ingressStreams, &stream{profile: "multitrack", watchedRendition: "64p-2"})
 		}
