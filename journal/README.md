@@ -135,6 +135,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [rise-in-bitrate](rise-in-bitrate.md): Admitted viewers when a bitrate rises
 - [rolling-restart](rolling-restart.md): Restarting a fleet in batches
 - [routing-credits](routing-credits.md): Weighted random routing against slot credits
+- [rules-and-their-costs](rules-and-their-costs.md): What each rule against losses and wrong answers costs
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [save-connections](save-connections.md): Four connections for the saves of a pair
 - [scale-after-the-redesign](scale-after-the-redesign.md): Scale after the redesign

@@ -61,3 +61,10 @@ In 200 simulated drains, an outage began at random within the first 3 s:
 | Attempt | 61 | 123 | 20 |
 
 It lost. The new holders cannot save until two more swaps have resolved the range, so an outage has more time to begin in, and each completed drain skips the reserved numbers.
+
+## A change of the bitrate no longer seals
+
+The outage between a seal and its swap also stopped a broadcast whose holders stayed, at its first segment or a rise of its bitrate. Those are now [changes within the epoch](open-broadcast.md#the-first-segment-needs-no-etcd).
+A failover is a limit by the proof above. A drain and a rebalance remain open, because the design with three servers would avoid them.
+
+The proof of the finite ceiling covers a pair that no other server hears. From three servers on, a pair needs its voters without etcd, and they could store a higher ceiling. So that stays a known issue too.

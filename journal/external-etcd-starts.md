@@ -19,3 +19,17 @@ An absent key raises the floor, so an old copy without it is covered too; `etcd 
 The tests use an embedded member whose floor they delete; no separate etcd binary was run.
 
 **Changed test.** `TestEmptyNodesDoNotTrustARolledBackExternalEtcd` now declares its etcd as external, and waits those 2 s. Its assertion is the same.
+
+## Both remainders are closed
+
+A review found that the fault model stated them as assumptions, without a proof. Neither has one, because a design avoids each.
+
+| Remainder | Rule | Test, which fails without the rule |
+|---|---|---|
+| A start within 2 s of an election | An epoch without a seal waits until a new leader's expiry can no longer overlap the stored one. No number is used before a start is detectable. A measurement that is wider than 2 s counts as a start | `TestNoNumberIsAssignedUntilAStartOfAnExternalEtcdIsDetectable` |
+| A swap in flight across a start | The check runs once gRPC has chosen the connection of the write, as its per-call credentials. The raise then precedes the swap, which conflicts | `TestSwapInFlightAcrossAStartOfAnExternalEtcdConflicts` |
+
+The second needed no rare timing: a hedged swap waits for a member that is down, and reached it after its start. Canceling such calls at each dial was not built, because a paused process can pass the cancellation.
+
+**Cost.** After an election of an external etcd, new broadcasts and forced failovers wait 2 s and etcd's election timeout, by calculation. After `etcd init` the wait was about 2 s. A takeover by a running holder does not wait.
+A proxy that keeps a node's connection open across a restart of etcd still hides that start.

@@ -41,3 +41,11 @@ A log is 315 s of writes, so a disk that carries its writes less than five times
 
 What an order can do: when a partner fails or is replaced, its streams are read next, while a replaced partner may still supply them.
 The safe answer is 503, never wrong bytes: `TestLossOfAPartnerVerifiesTheOnlyCopyAtOnce`. `bitlark_segmentlog_scrub_seconds` shows the exposure.
+
+## Still open: one second on a path of 2 s
+
+`TestRepairEndsInTimeIfItsLinkAndPathAllowIt` has 54.1 s of bodies. In virtual time, the backup has its role after 3.5 s and its first segments after 5.5 s. It then gets 29.8 of 1,650 segments a second, which is 55.4 s with their headers.
+The last 38 take 3 s more, because the fetches in flight fall with what is missing.
+
+**Attempt.** The coordinator dialed the four repair connections at its swap, so that their handshakes overlap the activation. 27 segments were missing at 60 s, against 33 in the review's run. It was not kept.
+Even without the slow end, the repair would take over 60 s. To pass, the source would have to send before the first fetch.

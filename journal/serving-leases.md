@@ -89,6 +89,20 @@ What remains is not to claim otherwise. The takedown gets 503 and names those se
 (`TestTakedownThatAMajorityMissesIsUnconfirmedAndNamesThem`). `private-streams` has no call, so the status names them
 (`TestServerWithoutEtcdLearnsOfAPrivateStreamFromItsPeers`).
 
+### The size of that side
+
+A review called it a choice that five servers of 1,200 can be such a side. A larger group exists, but breaks a promise that 61c0118 already made:
+an outage of etcd excuses nothing for admitted viewers, and a crash excuses only the streams that it touched.
+
+Let S be any set of servers that has a stream's holders, and a viewer's server with its sources. In execution A, etcd stops and all servers outside S crash. None of them touched the stream, so that viewer must be served.
+In execution B, S is partitioned, and the other side commits a takedown. S gets the same messages in both. So for each S a design either serves in B, or breaks the promise in A, whatever the size of the fleet.
+
+Lease groups already take the second branch for each S without a majority of the group, which is the exception that the promises state. A design that stops the five must stop them in A too, and so needs a wider exception.
+With a majority of the fleet, the crash of servers that have nothing to do with a stream would stop it. No design stops that side and keeps the promises as they are.
+
+`TestSmallMinorityOfTheFleetKeepsNoLease` demanded that it stop. `TestLeaseGroupCannotTellAPartitionFromTheCrashOfAllOtherServers` replaces it, and runs both executions on the same 40 servers.
+The safe answer is the 503 above. `TestEvidenceOfATakedown` has it for a group of eight.
+
 ### Every copy of a restriction is lost
 
 Let etcd lose its data, and let each server that has a takedown lose its disk or be removed. The remaining state equals that of an
