@@ -14,7 +14,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -154,21 +153,27 @@ func TestStreamStaysPrivateAfterTheMemberThatReportedItStops(t *testing.T) {
 	})
 }
 
-// A takedown is not confirmed meanwhile.
-func TestSmallMinorityOfTheFleetKeepsNoLease(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		c, partition := startLeasedStream(t, 4, 10)
-		group := c.metadata.getRecord(testStream).GetLeaseGroup()
-		var side []cluster.NodeID
-		for _, member := range group.Members[:group.CountMajority()] {
-			side = append(side, member.ID)
-		}
-		partition(side)
-		time.Sleep(timeouts.FreshnessBound)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if c.findServer(group.Members[0]).getLease().IsValid() {
-				t.Errorf("the owner has a lease with %d of %d servers, expected none", len(side), len(c.servers))
+// The majority of a lease group gets the same messages in both cases, and must serve in the second.
+func TestLeaseGroupCannotTellAPartitionFromTheCrashOfAllOtherServers(t *testing.T) {
+	for _, isPartition := range []bool{true, false} {
+		runInBubble(t, func(t *testing.T) {
+			c, partition := startLeasedStream(t, 4, 10)
+			group := c.metadata.getRecord(testStream).GetLeaseGroup()
+			var side []cluster.NodeID
+			for _, member := range group.Members[:group.CountMajority()] {
+				side = append(side, member.ID)
+			}
+			for _, server := range c.servers {
+				if !isPartition && !slices.Contains(side, server.options.Self.ID) {
+					server.stop()
+				}
+			}
+			partition(side)
+			time.Sleep(timeouts.FreshnessBound)
+			owner := c.findServer(group.Members[0])
+			if owner.expectSegment(t, 1); !owner.getLease().IsValid() {
+				t.Errorf("with isPartition = %t the owner has no lease from %d of %d servers, expected one", isPartition, len(side), len(c.servers))
 			}
 		})
-	})
+	}
 }
