@@ -33,7 +33,7 @@ func TestTakedownSucceedsFarFromEtcdWithASilentBackup(t *testing.T) {
 	options.Dial = metadatatest.NewDelayedDial(func() time.Duration { return time.Duration(requestTime.Load()) })
 	client := metadatatest.StartClient(t, options)
 	record := metadata.StreamRecord{Stream: "show", Live: true, Owner: metadata.Holder{ID: "owner"}, Backup: metadata.Holder{ID: "backup"}}
-	if _, _, err := client.SwapStream(t.Context(), record); err != nil {
+	if _, _, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{}); err != nil {
 		t.Fatal(err)
 	}
 	owner, links := new(fakeRecipient), silentBackupLinks{partitionedLinks{handlers: make(map[string]http.Handler)}}

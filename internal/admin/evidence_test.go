@@ -27,7 +27,7 @@ func buildEvidence(answers, domains string) *evidence {
 			found.removedIDs = append(found.removedIDs, id)
 		}
 	}
-	found.record = metadata.StreamRecord{Owner: processes[0], Backup: processes[1], Voters: processes[2:], ForcedFailoverQuorum: max((len(answers)-1)/2, 2)}
+	found.record = metadata.StreamRecord{Owner: processes[0], Backup: processes[1], VoterConfiguration: metadata.VoterConfiguration{Voters: processes[2:], ForcedFailoverQuorum: max((len(answers)-1)/2, 2)}}
 	found.roster, found.groups = cluster.NewRoster(members), found.record.ListLeaseGroups()
 	return found
 }

@@ -71,7 +71,7 @@ func TestRevocationNeedsTheOwnerUnlessThePairCannotSave(t *testing.T) {
 			if test.hasOwnerRestarted {
 				record.Owner.BootID = 99
 			}
-			if _, _, err := client.SwapStream(t.Context(), record); err != nil {
+			if _, _, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{}); err != nil {
 				t.Fatal(err)
 			}
 			handlers, ownerRecipient := make(map[string]http.Handler), new(fakeRecipient)

@@ -20,7 +20,7 @@ func TestLargeRecordsDoNotFailTheirBatch(t *testing.T) {
 	for index := range records {
 		records[index] = metadata.StreamRecord{Stream: fmt.Sprint("s", index), EndedBroadcasts: slices.Repeat([]uint64{math.MaxUint64}, 5000)} // 105 kB.
 		swaps.Go(func() {
-			if _, isSwapped, err := client.SwapStream(t.Context(), records[index]); !isSwapped {
+			if _, isSwapped, err := client.SwapStream(t.Context(), records[index], metadata.SwapOptions{}); !isSwapped {
 				t.Errorf("swap %d failed: %v", index, err)
 			}
 		})

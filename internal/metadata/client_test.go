@@ -47,7 +47,12 @@ func checkObserved(t *testing.T, client *metadata.Client, set *recordSet, stream
 
 func swapRecord(t *testing.T, client *metadata.Client, record metadata.StreamRecord) metadata.StreamRecord {
 	t.Helper()
-	current, swapped, err := client.SwapStream(t.Context(), record)
+	return swapWithOptions(t, client, record, metadata.SwapOptions{})
+}
+
+func swapWithOptions(t *testing.T, client *metadata.Client, record metadata.StreamRecord, options metadata.SwapOptions) metadata.StreamRecord {
+	t.Helper()
+	current, swapped, err := client.SwapStream(t.Context(), record, options)
 	if err != nil || !swapped {
 		t.Fatalf("SwapStream = %v, %v, expected a swap", swapped, err)
 	}
@@ -64,7 +69,7 @@ func TestOnlyOneCompetingSwapWins(t *testing.T) {
 		for index := range 8 {
 			swaps.Go(func() {
 				candidate := metadata.StreamRecord{Stream: "s", Revision: record.Revision, Retired: retired, Epoch: uint64(round*8 + index)}
-				if _, swapped, _ := client.SwapStream(t.Context(), candidate); swapped {
+				if _, swapped, _ := client.SwapStream(t.Context(), candidate, metadata.SwapOptions{}); swapped {
 					winnerCount.Add(1)
 				}
 			})
@@ -87,7 +92,7 @@ func TestConcurrentSwapsShareTransactions(t *testing.T) {
 	for index := range streamCount {
 		swaps.Go(func() {
 			stream, expectedEpoch := strconv.Itoa(index), uint64(index+2)
-			current, swapped, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: stream, Epoch: expectedEpoch})
+			current, swapped, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: stream, Epoch: expectedEpoch}, metadata.SwapOptions{})
 			if stream == "7" {
 				expectedEpoch = 1
 			}
@@ -123,7 +128,7 @@ func TestRetiredRecordKeepsReservedLimitAndLeavesWatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkObserved(t, reader, set, "s", false)
-	current, swapped, err := writer.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"})
+	current, swapped, err := writer.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"}, metadata.SwapOptions{})
 	if err != nil || swapped || current.ReservedLimit != 1000 {
 		t.Fatalf("creating a retired stream = %+v, %v, %v; expected a conflict with reserved limit 1000", current, swapped, err)
 	}

@@ -40,7 +40,7 @@ func TestSwapAfterARestoreKeepsABroadcastEnded(t *testing.T) {
 	t.Parallel()
 	etcd, retained := restoreWithoutAnEnd(t)
 	client := returnServer(t, etcd, "a", retained)
-	current, swapped, err := client.SwapStream(t.Context(), liveRecord)
+	current, swapped, err := client.SwapStream(t.Context(), liveRecord, metadata.SwapOptions{})
 	if err != nil || swapped {
 		t.Fatalf("swap that starts the ended broadcast = %v, %v; expected a conflict", swapped, err)
 	}

@@ -60,7 +60,7 @@ func toggleStreams(t testing.TB, client *metadata.Client, streamCount, roundCoun
 			record, err := client.GetStream(t.Context(), fmt.Sprint("stream-", index))
 			for round := 0; round < roundCount && err == nil; round++ {
 				record.Live, record.BroadcastID = !record.Live, fmt.Sprint(round/2)
-				record, _, err = client.SwapStream(t.Context(), record)
+				record, _, err = client.SwapStream(t.Context(), record, metadata.SwapOptions{})
 			}
 			if err != nil {
 				t.Error(err)
@@ -91,6 +91,7 @@ func TestEachChangeOfAStreamHasItsEvents(t *testing.T) {
 	t.Parallel()
 	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a"))
 	type record = metadata.StreamRecord
+	var options metadata.SwapOptions
 	var expected []string
 	for _, step := range []struct {
 		command  string
@@ -98,17 +99,17 @@ func TestEachChangeOfAStreamHasItsEvents(t *testing.T) {
 		expected string
 	}{
 		{"", func(r *record) { r.Live, r.AwaitsSegment, r.BroadcastID = true, true, "one" }, ""},
-		{"", func(r *record) { r.FailoverReason = "failover" }, ""},
+		{"", func(*record) { options.FailoverReason = "failover" }, ""},
 		{"", func(r *record) { r.AwaitsSegment = false }, "broadcast.started one "},
 		{"", func(r *record) { r.ReservedLimit++ }, ""},
-		{"", func(r *record) { r.FailoverReason = "failover" }, "broadcast.failover one failover"},
-		{"", func(r *record) { r.BroadcastID, r.FailoverReason = "", "jump" }, "broadcast.failover one jump"},
+		{"", func(*record) { options.FailoverReason = "failover" }, "broadcast.failover one failover"},
+		{"", func(r *record) { r.BroadcastID, options.FailoverReason = "", "jump" }, "broadcast.failover one jump"},
 		{"", func(r *record) { r.BroadcastID = "two" }, "broadcast.ended one replacement,broadcast.started two replacement"},
 		{"cancel", nil, ""},
 		{"raid", nil, "raid.announced  "},
 		{"cancel", nil, "raid.canceled  "},
 		{"", func(r *record) { r.Live, r.BroadcastID = false, "" }, "broadcast.ended two "},
-		{"", func(r *record) { r.FailoverReason = "restart" }, ""},
+		{"", func(*record) { options.FailoverReason = "restart" }, ""},
 		{"", func(r *record) { r.Retired = true }, ""},
 		// This record does not know under which key it is stored, so its first transaction conflicts.
 		{"", func(r *record) { *r = record{Stream: "s", Revision: r.Revision, Live: true, BroadcastID: "three"} }, "broadcast.started three "},
@@ -124,9 +125,10 @@ func TestEachChangeOfAStreamHasItsEvents(t *testing.T) {
 		}
 		current, err := client.GetStream(t.Context(), "s")
 		requireSuccess(t, err)
+		options = metadata.SwapOptions{}
 		step.update(&current)
-		swapRecord(t, client, current)
-		if _, swapped, err := client.SwapStream(t.Context(), current); swapped || err != nil {
+		swapWithOptions(t, client, current, options)
+		if _, swapped, err := client.SwapStream(t.Context(), current, options); swapped || err != nil {
 			t.Fatalf("swap at an outdated revision = %v, %v, expected a conflict", swapped, err)
 		}
 	}

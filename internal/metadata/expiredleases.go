@@ -10,13 +10,13 @@ import (
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// compareStoppedHolders returns the conditions for record.ExpiredHolders and record.RemovedHolders, or ErrMemberLive.
-func (c *StreamStore) compareStoppedHolders(ctx context.Context, record StreamRecord) ([]clientv3.Cmp, error) {
-	conditions, err := c.compareExpiredLeases(ctx, record.ExpiredHolders)
+// compareStoppedHolders returns the conditions for options.ExpiredHolders and options.RemovedHolders, or ErrMemberLive.
+func (c *StreamStore) compareStoppedHolders(ctx context.Context, options SwapOptions) ([]clientv3.Cmp, error) {
+	conditions, err := c.compareExpiredLeases(ctx, options.ExpiredHolders)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range record.RemovedHolders {
+	for _, id := range options.RemovedHolders {
 		key := store.MemberPrefix + string(id)
 		result, err := c.etcd.Reads.CommitOperations(ctx, key, clientv3.OpGet(key))
 		if err != nil {

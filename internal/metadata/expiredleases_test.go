@@ -15,26 +15,24 @@ func TestSwapRequiresTheExpiryOfLeases(t *testing.T) {
 	client := metadatatest.StartEtcd(t, 1).StartClient(t, running)
 	absent, predecessor := metadata.Holder{ID: "absent", BootID: 1}, metadata.Holder{ID: running.ID, BootID: running.BootID + 1}
 
-	record := metadata.StreamRecord{Stream: "s", ExpiredHolders: []metadata.Holder{absent, {ID: running.ID, BootID: running.BootID}}}
-	if _, swapped, err := client.SwapStream(t.Context(), record); swapped || !errors.Is(err, metadata.ErrMemberLive) {
+	record := metadata.StreamRecord{Stream: "s"}
+	options := metadata.SwapOptions{ExpiredHolders: []metadata.Holder{absent, {ID: running.ID, BootID: running.BootID}}}
+	if _, swapped, err := client.SwapStream(t.Context(), record, options); swapped || !errors.Is(err, metadata.ErrMemberLive) {
 		t.Fatalf("swap while a holder has its lease = %v, %v, expected ErrMemberLive", swapped, err)
 	}
-	record.ExpiredHolders = []metadata.Holder{absent, predecessor}
-	if actual := swapRecord(t, client, record).ExpiredHolders; actual != nil {
-		t.Errorf("ExpiredHolders after the swap = %v, expected none", actual)
-	}
+	options.ExpiredHolders = []metadata.Holder{absent, predecessor}
+	swapWithOptions(t, client, record, options)
 }
 
 // An outdated roster lacks a server that has registered since.
 func TestSwapRequiresTheRemovalOfHolders(t *testing.T) {
 	t.Parallel()
 	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("registered"))
-	record := metadata.StreamRecord{Stream: "s", RemovedHolders: []cluster.NodeID{"removed", "registered"}}
-	if _, swapped, err := client.SwapStream(t.Context(), record); swapped || !errors.Is(err, metadata.ErrMemberLive) {
+	record := metadata.StreamRecord{Stream: "s"}
+	options := metadata.SwapOptions{RemovedHolders: []cluster.NodeID{"removed", "registered"}}
+	if _, swapped, err := client.SwapStream(t.Context(), record, options); swapped || !errors.Is(err, metadata.ErrMemberLive) {
 		t.Fatalf("swap while a holder is registered = %v, %v, expected ErrMemberLive", swapped, err)
 	}
-	record.RemovedHolders = record.RemovedHolders[:1]
-	if actual := swapRecord(t, client, record).RemovedHolders; actual != nil {
-		t.Errorf("RemovedHolders after the swap = %v, expected none", actual)
-	}
+	options.RemovedHolders = options.RemovedHolders[:1]
+	swapWithOptions(t, client, record, options)
 }

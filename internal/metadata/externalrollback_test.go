@@ -40,7 +40,7 @@ func TestEmptyNodesDoNotTrustARolledBackExternalEtcd(t *testing.T) {
 	replaceVolume(t, etcd, image)
 	deleteEmbeddedFloor(t, etcd)
 	record := getRecord(t, etcd.StartClient(t, newMember("empty")), "s")
-	if actual := max(record.ReservedLimit, record.ColdStartMinimum); actual < usedReservedLimit {
+	if actual := max(record.ReservedLimit, record.Store.ColdStartMinimum); actual < usedReservedLimit {
 		t.Errorf("the stream continues above number %d, expected at least %d", actual, usedReservedLimit)
 	}
 }
@@ -51,7 +51,7 @@ func TestNoNumberIsAssignedUntilAStartOfAnExternalEtcdIsDetectable(t *testing.T)
 	etcd.IsExternal = true
 	grantedAt := time.Now() // Of the lease, at the earliest.
 	requireSuccess(t, openMaintenance(t, etcd).InitializeCluster(t.Context(), 0))
-	swapRecord(t, etcd.StartClient(t, newMember("a")), metadata.StreamRecord{Stream: "s", IsUnsealed: true})
+	swapWithOptions(t, etcd.StartClient(t, newMember("a")), metadata.StreamRecord{Stream: "s"}, metadata.SwapOptions{IsUnsealed: true})
 	if elapsed := time.Since(grantedAt); elapsed < leaseResolution {
 		t.Errorf("an epoch without a seal began %v after the election, expected at least %v", elapsed, leaseResolution)
 	}
@@ -93,8 +93,7 @@ func TestSwapInFlightAcrossAStartOfAnExternalEtcdConflicts(t *testing.T) {
 	}
 	client := metadatatest.StartClient(t, options)
 	swapUnsealed := func(record metadata.StreamRecord) bool {
-		record.IsUnsealed = true
-		_, isSwapped, _ := client.SwapStream(t.Context(), record) // A timeout assigns no number.
+		_, isSwapped, _ := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true}) // A timeout assigns no number.
 		return isSwapped
 	}
 	for !swapUnsealed(getRecord(t, client, "other")) { // Outlasts the wait after the election.
@@ -115,7 +114,7 @@ func TestStartOfANodeRaisesNoFloorInAnExternalEtcd(t *testing.T) {
 	etcd := startExternalEtcd(t)
 	useNumbers(t, etcd)
 	time.Sleep(leaseResolution)
-	if actual := getRecord(t, etcd.StartClient(t, newMember("later")), "s").ColdStartMinimum; actual != 0 {
+	if actual := getRecord(t, etcd.StartClient(t, newMember("later")), "s").Store.ColdStartMinimum; actual != 0 {
 		t.Errorf("cold-start minimum = %d, expected 0", actual)
 	}
 }
@@ -134,8 +133,7 @@ func TestRunningNodeRaisesTheFloorAfterAStartOfAnExternalEtcd(t *testing.T) {
 	previousExpiry := readExpiry()
 	copyVolume(t, etcd)
 	record := getRecord(t, client, "s")
-	record.IsUnsealed = true
-	_, _, err := client.SwapStream(t.Context(), record)
+	_, _, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true})
 	if requireSuccess(t, err); readExpiry() == previousExpiry {
 		t.Error("an epoch without a seal was swapped before the node had detected the start")
 	}

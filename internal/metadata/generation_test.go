@@ -33,7 +33,7 @@ func TestEvidenceOfOneNodeStopsAllNodes(t *testing.T) {
 			}
 			for index, client := range []*metadata.Client{running, formerHolder, etcd.StartClient(t, newMember("new"))} {
 				watchRecords(t, client)
-				_, _, swapErr := client.SwapStream(t.Context(), record)
+				_, _, swapErr := client.SwapStream(t.Context(), record, metadata.SwapOptions{})
 				_, readErr := client.GetStream(t.Context(), "s")
 				_, rotateErr := client.RotateKey(t.Context(), "s")
 				for call, err := range []error{swapErr, readErr, rotateErr, client.DeleteRaid(t.Context(), "s"), client.VerifyKey(t.Context(), "s", "key"), client.WaitForStreamWatch(t.Context())} {

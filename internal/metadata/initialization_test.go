@@ -101,8 +101,8 @@ func TestEmptyNodesDoNotTrustARolledBackEtcd(t *testing.T) {
 	useNumbers(t, etcd)
 	usedAt := time.Now()
 	replaceVolume(t, etcd, image)
-	if actual := getRecord(t, etcd.StartClient(t, newMember("empty")), "s").ColdStartMinimum; actual < uint64(usedAt.UnixMicro()) {
-		t.Errorf("ColdStartFloor = %d, expected a time after the last use of a number at %v", actual, usedAt)
+	if actual := getRecord(t, etcd.StartClient(t, newMember("empty")), "s").Store.ColdStartMinimum; actual < uint64(usedAt.UnixMicro()) {
+		t.Errorf("ColdStartMinimum = %d, expected a time after the last use of a number at %v", actual, usedAt)
 	}
 }
 
@@ -112,16 +112,14 @@ func TestUnsealedSwapFromBeforeAColdStartIsAConflict(t *testing.T) {
 	client := etcd.StartClient(t, newMember("a"))
 	outdated := getRecord(t, client, "s")
 	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
-	outdated.IsUnsealed = true
-	current, swapped, err := etcd.StartClient(t, newMember("b")).SwapStream(t.Context(), outdated)
-	if err != nil || swapped || outdated.ColdStartMinimum != 0 {
-		t.Fatalf("swap with ColdStartFloor %d = %v, %v; expected 0 and a conflict", outdated.ColdStartMinimum, swapped, err)
+	current, swapped, err := etcd.StartClient(t, newMember("b")).SwapStream(t.Context(), outdated, metadata.SwapOptions{IsUnsealed: true})
+	if err != nil || swapped || outdated.Store.ColdStartMinimum != 0 {
+		t.Fatalf("swap with ColdStartMinimum %d = %v, %v; expected 0 and a conflict", outdated.Store.ColdStartMinimum, swapped, err)
 	}
-	current.IsUnsealed = true
-	swapRecord(t, client, current)
+	swapWithOptions(t, client, current, metadata.SwapOptions{IsUnsealed: true})
 }
 
-func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
+func TestOnlyAStartWithoutARunningQuorumRaisesTheColdStartMinimum(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 3)
 	for _, settings := range etcd.Settings {
@@ -136,7 +134,7 @@ func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
 	readFloor := func() (minNumber uint64) {
 		testwait.WaitUntil(t, time.Minute, func() error {
 			record, err := client.GetStream(t.Context(), "s")
-			minNumber = record.ColdStartMinimum
+			minNumber = record.Store.ColdStartMinimum
 			return err
 		})
 		return minNumber
@@ -148,7 +146,7 @@ func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
 		waitForServingMembers(t, etcd.Members...)
 	}
 	if actual := readFloor(); actual != 0 {
-		t.Fatalf("ColdStartFloor after a rolling restart = %d, expected 0", actual)
+		t.Fatalf("ColdStartMinimum after a rolling restart = %d, expected 0", actual)
 	}
 	stopMembers(etcd)
 	stoppedAt := time.Now()
@@ -156,7 +154,7 @@ func TestOnlyAStartWithoutARunningQuorumRaisesTheFloor(t *testing.T) {
 		requireSuccess(t, etcd.StartMember(t, index))
 	}
 	if actual := readFloor(); actual < uint64(stoppedAt.UnixMicro()) {
-		t.Errorf("ColdStartFloor after a cold start = %d, expected a time after %v", actual, stoppedAt)
+		t.Errorf("ColdStartMinimum after a cold start = %d, expected a time after %v", actual, stoppedAt)
 	}
 }
 

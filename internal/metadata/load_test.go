@@ -33,7 +33,7 @@ func TestSwapsOfDifferentNodesShareRevisionsAndHaveOneWinner(t *testing.T) {
 		for index, client := range clients {
 			swaps.Go(func() {
 				stream, epoch := fmt.Sprint(round, "-", index%streamsPerRound), uint64(index)
-				current, swapped, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: stream, Epoch: epoch})
+				current, swapped, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: stream, Epoch: epoch}, metadata.SwapOptions{})
 				read, readErr := client.GetStream(t.Context(), stream)
 				if err := errors.Join(err, readErr); err != nil || swapped != (read.Epoch == epoch) || current.Revision != read.Revision {
 					t.Errorf("swap to epoch %d = %+v, %v, then read %+v, error %v; expected the same record", epoch, current, swapped, read, err)

@@ -33,7 +33,7 @@ func buildOutboxWrites(now time.Time, stream string, events ...api.Event) []clie
 }
 
 // announceChanges returns the events of a swap to r, and updates r.Announced to match them.
-func (r *StreamRecord) announceChanges(now time.Time) (events []api.Event) {
+func (r *StreamRecord) announceChanges(now time.Time, failoverReason string) (events []api.Event) {
 	isLive, reason := r.GetLocation().Live && !r.Retired, ""
 	// A forced failover clears BroadcastID, but the stream stays live until its timeout or its next broadcast.
 	if isLive && r.Announced.StartedAtMillis != 0 && r.BroadcastID != "" && r.BroadcastID != r.Announced.ID {
@@ -45,12 +45,11 @@ func (r *StreamRecord) announceChanges(now time.Time) (events []api.Event) {
 	if isLive && r.Announced.StartedAtMillis == 0 {
 		r.Announced = AnnouncedBroadcast{r.BroadcastID, now.UnixMilli()}
 		events = append(events, api.Event{Type: api.EventBroadcastStarted, Broadcast: r.BroadcastID, Reason: reason})
-	} else if isLive && r.FailoverReason != "" {
+	} else if isLive && failoverReason != "" {
 		events = append(events, api.Event{
-			Type: api.EventFailover, Broadcast: r.Announced.ID, Reason: r.FailoverReason, Owner: string(r.Owner.ID), Backup: string(r.Backup.ID),
+			Type: api.EventFailover, Broadcast: r.Announced.ID, Reason: failoverReason, Owner: string(r.Owner.ID), Backup: string(r.Backup.ID),
 		})
 	}
-	r.FailoverReason = ""
 	return events
 }
 

@@ -13,18 +13,8 @@ type StreamRecord struct {
 	Stream string `json:"stream"`
 	// Revision is the etcd revision of the last change, or 0 if the stream has no record.
 	Revision int64 `json:"-"`
-	// ExpiredHolders is a further condition of a swap: none of these processes holds its lease. It is not stored.
-	ExpiredHolders []Holder `json:"-"`
-	// RemovedHolders is a further condition of a swap: none of these servers is registered. It is not stored.
-	RemovedHolders []cluster.NodeID `json:"-"`
-	// ColdStartMinimum is above every number that was assigned before etcd's last cold start, or 0 if it has had none. It is not stored.
-	ColdStartMinimum uint64 `json:"-"`
-	// IsUnsealed marks the swap of an epoch that follows no seal. That swap is a conflict if ColdStartMinimum is outdated. It is not stored.
-	IsUnsealed bool `json:"-"`
-	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
-	IsReadOnly bool `json:"-"`
-	// FailoverReason, unless "", marks the swap of an epoch that replaces a failed holder. It is not stored.
-	FailoverReason string `json:"-"`
+	// Store is what the read or the swap that has returned the record has found out about etcd.
+	Store StoreState `json:"-"`
 	// isStoredAsRetired is the value of Retired at Revision.
 	isStoredAsRetired bool
 	// Writer has made the last change. It is zero after a restore or an earlier release.
@@ -38,15 +28,7 @@ type StreamRecord struct {
 	Epoch  uint64 `json:"epoch"`
 	Owner  Holder `json:"owner"`
 	Backup Holder `json:"backup"`
-	// Voters are other server processes. Without etcd, the holders need a vote from more than
-	// len(Voters)-ForcedFailoverQuorum of them. Closing Epoch while both holders are unresponsive needs ForcedFailoverQuorum votes.
-	Voters               []Holder `json:"voters,omitempty"`
-	ForcedFailoverQuorum int      `json:"jump_quorum,omitempty"`
-	// PreviousVoters and PreviousForcedFailoverQuorum are a further quorum that closing Epoch needs, until both holders know Voters.
-	PreviousVoters               []Holder `json:"previous_voters,omitempty"`
-	PreviousForcedFailoverQuorum int      `json:"previous_jump_quorum,omitempty"`
-	// ColocatedVoters maps each of Voters and PreviousVoters that is in a holder's failure domain to that holder.
-	ColocatedVoters map[cluster.NodeID]cluster.NodeID `json:"colocated_voters,omitempty"`
+	VoterConfiguration
 	// ReservedLimit is the highest reserved position, and so bounds the numbers too. It outlives the broadcast.
 	ReservedLimit uint64 `json:"ceiling"`
 	BitrateBps    int64  `json:"bitrate_bps"`
@@ -98,6 +80,39 @@ type StreamRecord struct {
 	TakenDownThrough uint64 `json:"taken_down_through,omitempty"`
 	// Access is at least the stream's at Revision, for the same reason. SwapStream sets it.
 	Access cluster.AccessVersion `json:"access,omitempty"`
+}
+
+// StoreState is the state of etcd that concerns the next swap of a record.
+type StoreState struct {
+	// ColdStartMinimum is above every number that was assigned before etcd's last cold start, or 0 if it has had none.
+	ColdStartMinimum uint64
+	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
+	IsReadOnly bool
+}
+
+// SwapOptions has the further conditions of one swap, and the cause of its event. The zero value has none.
+type SwapOptions struct {
+	// ExpiredHolders are processes of which none may hold its lease.
+	ExpiredHolders []Holder
+	// RemovedHolders are servers of which none may be registered.
+	RemovedHolders []cluster.NodeID
+	// IsUnsealed marks an epoch that follows no seal. Its swap is a conflict if the record's Store.ColdStartMinimum is outdated.
+	IsUnsealed bool
+	// FailoverReason, unless "", marks an epoch that replaces a failed holder.
+	FailoverReason string
+}
+
+// VoterConfiguration names the servers whose votes decide whether the holders of an epoch may be replaced without a seal.
+type VoterConfiguration struct {
+	// Voters are other server processes. Without etcd, the holders need a vote from more than
+	// len(Voters)-ForcedFailoverQuorum of them. Closing the epoch while both holders are unresponsive needs ForcedFailoverQuorum votes.
+	Voters               []Holder `json:"voters,omitempty"`
+	ForcedFailoverQuorum int      `json:"jump_quorum,omitempty"`
+	// PreviousVoters and PreviousForcedFailoverQuorum are a further quorum that closing the epoch needs, until both holders know Voters.
+	PreviousVoters               []Holder `json:"previous_voters,omitempty"`
+	PreviousForcedFailoverQuorum int      `json:"previous_jump_quorum,omitempty"`
+	// ColocatedVoters maps each of Voters and PreviousVoters that is in a holder's failure domain to that holder.
+	ColocatedVoters map[cluster.NodeID]cluster.NodeID `json:"colocated_voters,omitempty"`
 }
 
 // Holder is one process incarnation of a server.

@@ -46,7 +46,9 @@ func (c *StreamStore) newStreamReader(stream string) store.CommitFunc {
 }
 
 // readStream is GetStream in a transaction of commit. It also returns the responses to otherReads, which share that transaction.
-func (c *StreamStore) readStream(ctx context.Context, stream string, commit store.CommitFunc, otherReads ...clientv3.Op) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
+func (c *StreamStore) readStream(
+	ctx context.Context, stream string, commit store.CommitFunc, otherReads ...clientv3.Op,
+) (StreamRecord, []*etcdserverpb.ResponseOp, error) {
 	minNumber, isFull := c.etcd.GetPosition().Generation.MinNumber, c.etcd.StartAlarmCheck(ctx)
 	reads := buildStreamReads(stream)
 	if minNumber > 0 {
@@ -70,7 +72,7 @@ func (c *StreamStore) readStream(ctx context.Context, stream string, commit stor
 	if minNumber > 0 {
 		record.addEndedBroadcasts(result.Responses[2])
 	}
-	record.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
+	record.Store.IsReadOnly = record.Revision != 0 && !record.Retired && isFull()
 	return record, result.Responses[len(reads):], err
 }
 
@@ -91,20 +93,24 @@ func (c *StreamStore) ListStreams(ctx context.Context) ([]StreamRecord, error) {
 
 // SwapStream stores record and its events if the stream's revision is still record.Revision. It returns the
 // record that is then current. After an error the swap may have happened, or may still happen.
-// The error is ErrMemberLive if one of record.ExpiredHolders holds its lease, or one of record.RemovedHolders is registered.
+// The error is ErrMemberLive if one of options.ExpiredHolders holds its lease, or one of options.RemovedHolders is registered.
 // An end of record.BroadcastID that a server has written back is a conflict, until record has it.
-func (c *StreamStore) SwapStream(ctx context.Context, record StreamRecord) (current StreamRecord, swapped bool, err error) {
+func (c *StreamStore) SwapStream(
+	ctx context.Context, record StreamRecord, options SwapOptions,
+) (current StreamRecord, swapped bool, err error) {
 	now := time.Now()
-	outboxWrites := buildOutboxWrites(now, record.Stream, record.announceChanges(now)...)
-	return c.swapStream(ctx, record, outboxWrites, c.keys.keyFollower.getAccessRevision())
+	outboxWrites := buildOutboxWrites(now, record.Stream, record.announceChanges(now, options.FailoverReason)...)
+	return c.swapStream(ctx, record, options, outboxWrites, c.keys.keyFollower.getAccessRevision())
 }
 
 // swapStream requires that the key table has the stream's access as of accessRevision. It starts again after a later change.
-func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outboxWrites []clientv3.Op, accessRevision int64) (current StreamRecord, swapped bool, err error) {
+func (c *StreamStore) swapStream(
+	ctx context.Context, record StreamRecord, options SwapOptions, outboxWrites []clientv3.Op, accessRevision int64,
+) (current StreamRecord, swapped bool, err error) {
 	if err := c.keys.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
 	}
-	conditions, err := c.compareStoppedHolders(ctx, record)
+	conditions, err := c.compareStoppedHolders(ctx, options)
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
@@ -112,25 +118,28 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outbo
 	record.Writer, record.Access = c.etcd.GetWriter(), max(record.Access, c.keys.GetKeyTable().GetAccess(record.Stream))
 	encoded := store.EncodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
-	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision), store.CompareNotChangedAfter(accessPrefix+record.Stream, accessRevision))
+	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision),
+		store.CompareNotChangedAfter(accessPrefix+record.Stream, accessRevision))
 	writes := append([]clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}, outboxWrites...)
 	if record.Revision == 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
-	if record.IsUnsealed {
+	if options.IsUnsealed {
 		if err := c.etcd.WaitUntilStartIsDetectable(ctx); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
-		conditions = append(conditions, store.CompareColdStartMinimum(record.ColdStartMinimum))
+		conditions = append(conditions, store.CompareColdStartMinimum(record.Store.ColdStartMinimum))
 	}
 	conflictReads := append(buildStreamReads(record.Stream), clientv3.OpGet(accessPrefix+record.Stream))
 	// The caller's record may lack the end of its broadcast: only GetStream adds the ends from before a restore.
 	end := EndedBroadcast{record.Stream, HashBroadcastID(record.BroadcastID)}
-	checksEnd := c.etcd.GetPosition().Generation.MinNumber > 0 && record.BroadcastID != "" && !slices.Contains(record.EndedBroadcasts, end.Hash)
+	checksEnd := c.etcd.GetPosition().Generation.MinNumber > 0 && record.BroadcastID != "" &&
+		!slices.Contains(record.EndedBroadcasts, end.Hash)
 	if checksEnd {
-		conditions, conflictReads = append(conditions, store.CompareRevision(end.getKey(), 0)), append(conflictReads, clientv3.OpGet(end.getKey()))
+		conditions, conflictReads = append(conditions, store.CompareRevision(end.getKey(), 0)),
+			append(conflictReads, clientv3.OpGet(end.getKey()))
 	}
 	keyReads := buildKeyReads(record.Stream) // With them, an owner needs no further read for IsKeyCurrent.
 	result, err := c.etcd.Writes.CommitOperations(ctx, activePrefix+record.Stream,
@@ -144,20 +153,21 @@ func (c *StreamStore) swapStream(ctx context.Context, record StreamRecord, outbo
 	response := result.Responses[0].GetResponseTxn()
 	if response.Succeeded {
 		c.retained.observeRecord(record)
-		record.Revision, record.isStoredAsRetired, record.ExpiredHolders, record.RemovedHolders = result.Revision, record.Retired, nil, nil
-		record.IsReadOnly, record.IsUnsealed = false, false
+		record.Revision, record.isStoredAsRetired = result.Revision, record.Retired
+		record.Store.IsReadOnly = false
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])
-	if changedAt := store.GetModRevision(response.Responses[2]); err == nil && current.Revision == record.Revision && changedAt > accessRevision {
+	if changedAt := store.GetModRevision(response.Responses[2]); err == nil && current.Revision == record.Revision &&
+		changedAt > accessRevision {
 		if err := c.keys.keyFollower.mergeAccessRead(record.Stream, response.Responses[2]); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
-		return c.swapStream(ctx, record, outboxWrites, changedAt)
+		return c.swapStream(ctx, record, options, outboxWrites, changedAt)
 	}
 	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
-		return c.swapStream(ctx, record, outboxWrites, accessRevision)
+		return c.swapStream(ctx, record, options, outboxWrites, accessRevision)
 	}
 	if err != nil || !result.IsRepeated {
 		if checksEnd {
@@ -202,7 +212,7 @@ func (c *StreamStore) decodeStreamReads(stream string, responses []*etcdserverpb
 			break
 		}
 	}
-	record.ColdStartMinimum = known.ColdStartMinimum
+	record.Store.ColdStartMinimum = known.ColdStartMinimum
 	return record, err
 }
 
@@ -274,8 +284,10 @@ func (f *streamFollower) applyEntry(entry *mvccpb.KeyValue) {
 	}
 	f.streams[record.Stream] = struct{}{}
 	f.observer.SetStream(cluster.StreamLocation{
-		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID, BitrateBps: record.BitrateBps, Renditions: record.Renditions,
-		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis, AwaitsSegment: record.Live && record.AwaitsSegment,
+		Stream: record.Stream, Epoch: record.Epoch, Owner: record.Owner.ID, Backup: record.Backup.ID,
+		BitrateBps: record.BitrateBps, Renditions: record.Renditions,
+		Live: record.Live && !record.AwaitsSegment, StartedAtMillis: record.Announced.StartedAtMillis,
+		AwaitsSegment: record.Live && record.AwaitsSegment,
 	})
 }
 

@@ -22,12 +22,12 @@ func TestNoEpochFollowsATakedownWithoutANewKey(t *testing.T) {
 	if err := client.TakeDownStream(t.Context(), "s", ownership.BuildTakedownRecord); err != nil {
 		t.Fatal(err)
 	}
-	record, isSwapped, err := client.SwapStream(t.Context(), previous)
+	record, isSwapped, err := client.SwapStream(t.Context(), previous, metadata.SwapOptions{})
 	if err != nil || isSwapped || !record.Retired || record.FirstNumber != 1001 {
 		t.Fatalf("swap by the former owner = %+v, %t, %v; expected a conflict with a retired record above the reserved limit", record, isSwapped, err)
 	}
 	record.Retired, record.Live = false, true
-	if _, _, err := client.SwapStream(t.Context(), record); !errors.Is(err, metadata.ErrInvalidKey) {
+	if _, _, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{}); !errors.Is(err, metadata.ErrInvalidKey) {
 		t.Fatalf("swap without a key = %v, expected %v", err, metadata.ErrInvalidKey)
 	}
 	if _, err := client.RotateKey(t.Context(), "s"); err != nil {

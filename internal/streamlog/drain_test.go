@@ -56,7 +56,7 @@ func (c *testCluster) restoreWithoutRecord(t *testing.T) *testServer {
 		Stream: testStream, Revision: c.metadata.getRecord(testStream).Revision, Retired: true,
 		Epoch: minNumber, ReservedLimit: minNumber, ExpiredThrough: minNumber, FirstNumber: minNumber + 1,
 	}
-	if _, swapped, err := c.metadata.SwapStream(t.Context(), restored); !swapped {
+	if _, swapped, err := c.metadata.SwapStream(t.Context(), restored, metadata.SwapOptions{}); !swapped {
 		t.Fatalf("the restored record was not stored: %v", err)
 	}
 	server.expectSaved(t, "b", 0, http.StatusCreated, minNumber+1)

@@ -128,12 +128,12 @@ func (e effects) ReadRecord(stream string) {
 	})
 }
 
-func (e effects) SwapRecord(record metadata.StreamRecord) {
+func (e effects) SwapRecord(record metadata.StreamRecord, options metadata.SwapOptions) {
 	s := e.service
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
 		defer cancel()
-		current, swapped, err := s.options.Metadata.SwapStream(ctx, record)
+		current, swapped, err := s.options.Metadata.SwapStream(ctx, record, options)
 		s.metrics.countMetadataCall("swap", err)
 		s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
 			node.HandleSwapResult(now, record.Stream, current, swapped, err)

@@ -110,7 +110,7 @@ func (m *fakeMetadata) GetStream(_ context.Context, stream string) (metadata.Str
 	return m.records[stream], nil
 }
 
-func (m *fakeMetadata) SwapStream(_ context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
+func (m *fakeMetadata) SwapStream(_ context.Context, record metadata.StreamRecord, _ metadata.SwapOptions) (metadata.StreamRecord, bool, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.downSince.IsZero() {

@@ -50,10 +50,10 @@ type revokingMetadata struct {
 
 func (m revokingMetadata) LoadKey(context.Context, string) error { return m.loadErr }
 
-func (m revokingMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error) {
+func (m revokingMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord, options metadata.SwapOptions) (metadata.StreamRecord, bool, error) {
 	m.isRevoked.CompareAndSwap(false, record.BroadcastID == "revoked")
 	time.Sleep(m.swapDelay)
-	return m.Metadata.SwapStream(ctx, record)
+	return m.Metadata.SwapStream(ctx, record, options)
 }
 
 func (m revokingMetadata) IsKeyCurrent(string, string, int64) bool {

@@ -37,7 +37,7 @@ import (
 type Metadata interface {
 	ownership.Membership
 	GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error)
-	SwapStream(ctx context.Context, record metadata.StreamRecord) (metadata.StreamRecord, bool, error)
+	SwapStream(ctx context.Context, record metadata.StreamRecord, options metadata.SwapOptions) (metadata.StreamRecord, bool, error)
 	ListStreams(ctx context.Context) ([]metadata.StreamRecord, error)
 	VerifyKey(ctx context.Context, stream, key string) error
 	IsKeyCurrent(stream, key string, revision int64) bool

@@ -51,10 +51,13 @@ func measureEventCost(f *embeddedFleet, swapsPerSecond int, hasEvents bool) {
 			time.Sleep(time.Until(dueAt))
 			swaps.Go(func() {
 				record := metadata.StreamRecord{
-					Stream: fmt.Sprint("stream-", index), Epoch: 1, Owner: holders[owner], Backup: holders[owner-1], Voters: holders[owner-8 : owner-1],
-					Live: true, BroadcastID: rand.Text(), AwaitsSegment: !hasEvents, // A stream that awaits its first segment has no event.
+					Stream: fmt.Sprint("stream-", index), Epoch: 1, Owner: holders[owner], Backup: holders[owner-1],
+					Live: true, BroadcastID: rand.Text(), AwaitsSegment: !hasEvents,
+					VoterConfiguration: metadata.VoterConfiguration{
+						Voters: holders[owner-8 : owner-1],
+					},
 				}
-				if _, swapped, err := clients[owner].SwapStream(ctx, record); err == nil && swapped {
+				if _, swapped, err := clients[owner].SwapStream(ctx, record, metadata.SwapOptions{}); err == nil && swapped {
 					latencies.appendEvent(time.Since(dueAt))
 				}
 			})

@@ -81,7 +81,8 @@ func SplitWrites(writes []clientv3.Op) (batches [][]clientv3.Op) {
 	size := MaxBatchSize
 	for _, write := range writes {
 		writeSize := ComputeBatchSize(write)
-		if size += writeSize; size > MaxBatchSize {
+		size += writeSize
+		if size > MaxBatchSize {
 			batches, size = append(batches, nil), writeSize
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], write)

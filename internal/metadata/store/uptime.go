@@ -113,7 +113,8 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 		return err
 	}
 	// An expiry that has moved back shows a wrong clock, whose stored value would hide a later start.
-	if current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest) && current.Latest.Sub(current.Earliest) <= maxExpiryError {
+	if current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest) &&
+		current.Latest.Sub(current.Earliest) <= maxExpiryError {
 		c.uptime.adoptStoredExpiry(stored)
 		return nil
 	}
@@ -152,7 +153,8 @@ func (c *Conn) measureUptimeLease(ctx context.Context) (leaseExpiry, error) {
 			if remaining := time.Duration(lease.TTL) * time.Second; remaining > 0 { // etcd rounds down.
 				return leaseExpiry{sentAt.Add(remaining).UTC(), time.Now().Add(remaining + time.Second).UTC()}, nil
 			}
-			_, err = clientv3.RetryLeaseClient(client).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: uptimeLeaseID, TTL: uptimeLeaseTTLSeconds})
+			_, err = clientv3.RetryLeaseClient(client).LeaseGrant(ctx,
+				&etcdserverpb.LeaseGrantRequest{ID: uptimeLeaseID, TTL: uptimeLeaseTTLSeconds})
 			if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
 				return leaseExpiry{}, err
 			}

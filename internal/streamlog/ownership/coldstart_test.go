@@ -15,7 +15,7 @@ func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
 		sim.requireNoViolation(t)
 	}
 	sim := startIdleBroadcast(t)
-	sim.record.ColdStartMinimum = minNumber
+	sim.record.Store.ColdStartMinimum = minNumber
 	sim.listHolders()[0].crashProcess(time.Hour)
 	sim.runFor(10 * time.Second)
 	checkUpload(sim, sim.listHolders()[0], 1, 2)
@@ -25,7 +25,7 @@ func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
 	checkUpload(sim, sim.listHolders()[0], 2, minNumber+1)
 
 	vacant := newSimulation(1, 1, 3)
-	vacant.record.ColdStartMinimum = minNumber
+	vacant.record.Store.ColdStartMinimum = minNumber
 	vacant.runFor(time.Second)
 	checkUpload(vacant, vacant.servers[0], 0, minNumber+1)
 }

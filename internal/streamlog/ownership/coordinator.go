@@ -98,14 +98,14 @@ func (co *coordinator) advanceTransition() {
 	if s.role != roleNone && !s.access.reading && (reason == ReasonFailover || s.sealReason != reasonNone) {
 		s.access.scheduleRead(pingInterval) // Each answer is a proof, which the partner no longer gives.
 	}
-	if s.record.IsReadOnly && s.sealReason == reasonNone {
+	if s.record.Store.IsReadOnly && s.sealReason == reasonNone {
 		s.access.ensureRecentRecord()
 		return
 	}
 	if reason == ReasonRetire {
 		if s.access.ensureRecentRecord() && s.access.canSwap() {
 			s.sealEpoch(reason)
-			s.access.startSwap(co.buildRetiredRecord(), reason, nil)
+			s.access.startSwap(co.buildRetiredRecord(), metadata.SwapOptions{}, reason, nil)
 		}
 		return
 	}
@@ -136,7 +136,7 @@ func (co *coordinator) advanceTransition() {
 				prepared = append(prepared, new(*c)) // A later answer may follow the swap.
 			}
 		}
-		s.access.startSwap(co.buildRecord(reason, tail, owner.holder, backup.holder), reason, prepared)
+		s.access.startSwap(co.buildRecord(reason, tail, owner.holder, backup.holder), co.buildSwapOptions(reason), reason, prepared)
 	}
 }
 

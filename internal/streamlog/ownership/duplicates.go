@@ -49,15 +49,15 @@ func (rc *recoverer) listRemovedVoters() []metadata.Holder {
 	})
 }
 
-// addStopConditions makes the swap of next depend on the parts of the proof that only the metadata store can verify.
-func (rc *recoverer) addStopConditions(reason Reason, next *metadata.StreamRecord) {
+// addStopConditions makes a swap depend on the parts of the proof that only the metadata store can verify.
+func (rc *recoverer) addStopConditions(reason Reason, options *metadata.SwapOptions) {
 	if rc.recovery == nil || ((reason != ReasonForcedFailover || len(rc.recovery.tailReports) > 1) && !rc.mayHoldersBeDuplicates()) {
 		return
 	}
-	next.ExpiredHolders = []metadata.Holder{rc.stream.record.Owner, rc.stream.record.Backup}
-	next.RemovedHolders = rc.collectStopEvidence().RemovedHolders
+	options.ExpiredHolders = []metadata.Holder{rc.stream.record.Owner, rc.stream.record.Backup}
+	options.RemovedHolders = rc.collectStopEvidence().RemovedHolders
 	if rc.mayHoldersBeDuplicates() {
-		next.RemovedHolders = listHolderIDs(rc.listRemovedVoters())
+		options.RemovedHolders = listHolderIDs(rc.listRemovedVoters())
 	}
 }
 

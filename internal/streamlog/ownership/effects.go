@@ -34,7 +34,7 @@ type Effects interface {
 	ReadRecord(stream string)
 	// SwapRecord starts a compare-and-swap on record.Revision. Exactly one Node.HandleSwapResult
 	// follows.
-	SwapRecord(record metadata.StreamRecord)
+	SwapRecord(record metadata.StreamRecord, options metadata.SwapOptions)
 	// RequireCheckpoint makes all servers refuse a metadata store that lacks checkpoint.
 	RequireCheckpoint(checkpoint metadata.Checkpoint)
 	// ReportEpoch reports that this server has swapped record, for logs and metrics.

@@ -51,7 +51,7 @@ func listMutations() []mutation {
 		{"discount the vote of one restarted voter", "stopproof.go", "duplicateCount = 1", "duplicateCount = 0", "two owners"},
 		{"discount a voter that has restarted with a holder's failure domain", "stopproof.go", " || e.RestartedHolders[record.ColocatedVoters[voterID]]", "", "two owners"},
 		{"name one voter of each failure domain", "voters.go", "case isDomainUsed[domain]:", "case false:", "two owners"},
-		{"verify a removal in the swap", "duplicates.go", "next.RemovedHolders = rc.collectStopEvidence().RemovedHolders", "", "two owners"},
+		{"verify a removal in the swap", "duplicates.go", "options.RemovedHolders = rc.collectStopEvidence().RemovedHolders", "", "two owners"},
 		{"intersect the two quorums", "votes.go", "record.ForcedFailoverQuorum + 1", "record.ForcedFailoverQuorum", "two owners"},
 		{"never vote for the pair after a forced failover", "votes.go", "request.Epoch > cast.closedEpoch", "true", "two owners"},
 		{"vote for a forced failover only after the pair's votes expire", "votes.go", "timing.GetLater(cast.pairVoteAt, n.startedAt)", "n.startedAt", "two owners"},

@@ -23,10 +23,9 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Backup = backup
 	next.Tail = s.tail
 	voters := s.node.voters.getVoters(co.transition.roster, owner.ID, backup.ID)
-	next.Voters, next.ForcedFailoverQuorum, next.ColocatedVoters =
-		voters.processes, countForcedFailoverQuorum(len(voters.processes)), voters.colocated
-	next.PreviousVoters, next.PreviousForcedFailoverQuorum = nil, 0
-	s.recoverer.addStopConditions(reason, &next)
+	next.VoterConfiguration = metadata.VoterConfiguration{
+		Voters: voters.processes, ForcedFailoverQuorum: countForcedFailoverQuorum(len(voters.processes)), ColocatedVoters: voters.colocated,
+	}
 	if unsaved != nil && reason != ReasonResolve {
 		next.Tail = unsaved.EntryHeader
 	}
@@ -53,9 +52,8 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Epoch = max(next.Epoch, minNumber+1)
 	continueAbove(&next, minNumber)
 	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
-	next.IsUnsealed = s.recoverer.recovery != nil || s.isUnassigned()
-	if next.IsUnsealed {
-		continueAbove(&next, previous.ColdStartMinimum)
+	if co.isUnsealed() {
+		continueAbove(&next, previous.Store.ColdStartMinimum)
 	}
 
 	duration := next.Tail.Duration
@@ -96,6 +94,18 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.FormerHolders, next.FormerLastNumbers = listFormerHolders(previous, next)
 	next.FormerLeaseGroups = listFormerLeaseGroups(previous, next)
 	return next
+}
+
+// isUnsealed reports whether the next epoch follows no seal.
+func (co *coordinator) isUnsealed() bool {
+	return co.stream.recoverer.recovery != nil || co.stream.isUnassigned()
+}
+
+// buildSwapOptions returns the conditions for the swap of the result of buildRecord.
+func (co *coordinator) buildSwapOptions(reason Reason) metadata.SwapOptions {
+	options := metadata.SwapOptions{IsUnsealed: co.isUnsealed()}
+	co.stream.recoverer.addStopConditions(reason, &options)
+	return options
 }
 
 // continueAbove makes the numbers and the positions of record exceed limit, which no earlier epoch has passed.

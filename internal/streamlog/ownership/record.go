@@ -90,22 +90,21 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 	n.endEvent(s)
 }
 
-func (ra *recordAccess) startSwap(record metadata.StreamRecord, reason Reason, prepared []*candidate) {
+func (ra *recordAccess) startSwap(record metadata.StreamRecord, options metadata.SwapOptions, reason Reason, prepared []*candidate) {
 	s := ra.stream
 	ra.swap = &swapAttempt{startedAt: s.node.now, reason: reason, previous: s.record, prepared: prepared}
-	record.FailoverReason = ""
 	if reason.IsFailure() {
-		record.FailoverReason = string(reason)
+		options.FailoverReason = string(reason)
 	}
-	s.node.effects.SwapRecord(record)
+	s.node.effects.SwapRecord(record, options)
 }
 
 // updateRecord swaps record within the epoch, unless the metadata store is full.
 func (ra *recordAccess) updateRecord(record metadata.StreamRecord) {
-	if ra.stream.record.IsReadOnly {
+	if ra.stream.record.Store.IsReadOnly {
 		ra.ensureRecentRecord()
 	} else {
-		ra.startSwap(record, reasonNone, nil)
+		ra.startSwap(record, metadata.SwapOptions{}, reasonNone, nil)
 	}
 }
 

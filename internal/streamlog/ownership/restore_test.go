@@ -63,7 +63,7 @@ func TestRestoredBroadcastWithAKnownEndDoesNotStayLive(t *testing.T) {
 
 func TestSuspicionWhileTheMetadataStoreIsFullStopsNothing(t *testing.T) {
 	runScenarios(t, func(sim *simulation, _, backup *server) {
-		sim.record.IsReadOnly, backup.pausedUntil = true, sim.now.Add(5*time.Second)
+		sim.record.Store.IsReadOnly, backup.pausedUntil = true, sim.now.Add(5*time.Second)
 		sim.runFor(10 * time.Second) // checkRecovery then requires saves and proofs while the store stays full.
 	})
 }

@@ -261,26 +261,26 @@ func (s *server) ReadRecord(stream string) {
 	})
 }
 
-func (s *server) SwapRecord(record metadata.StreamRecord) {
+func (s *server) SwapRecord(record metadata.StreamRecord, options metadata.SwapOptions) {
 	sim := s.sim
 	var current metadata.StreamRecord
 	var swapped bool
 	if sim.nextSwapPause > 0 {
 		s.pausedUntil, sim.nextSwapPause = sim.now.Add(sim.nextSwapPause), 0
-		s.scheduleCall(0, func(*ownership.Node) { s.SwapRecord(record) })
+		s.scheduleCall(0, func(*ownership.Node) { s.SwapRecord(record, options) })
 		return
 	}
 	if sim.failsAtNextSwap {
 		sim.failsAtNextSwap, sim.metadataDownUntil = false, sim.now.Add(time.Hour)
 	}
-	if sim.record.IsReadOnly {
+	if sim.record.Store.IsReadOnly {
 		sim.refusedSwapCount++
 		s.scheduleCall(sim.drawDelay(), func(node *ownership.Node) { node.HandleSwapResult(sim.now, record.Stream, current, false, errInjected) })
 		return
 	}
 	s.callMetadata(func() {
-		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(record.ExpiredHolders, sim.hasLease) &&
-			!slices.ContainsFunc(record.RemovedHolders, sim.isRegistered); swapped {
+		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(options.ExpiredHolders, sim.hasLease) &&
+			!slices.ContainsFunc(options.RemovedHolders, sim.isRegistered); swapped {
 			sim.recordForcedFailover(record)
 			s.storeRecord(record)
 			sim.checkRanges(record)

@@ -181,7 +181,6 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 		return
 	}
 	s.access.verifiedAt = timing.GetLater(s.access.verifiedAt, verifiedAt)
-	record.ExpiredHolders, record.RemovedHolders = nil, nil
 	confirmPresumedEnd(&record)
 	previous, wasKnown := s.record, s.access.known
 	if record.Epoch != previous.Epoch {

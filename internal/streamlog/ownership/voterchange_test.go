@@ -27,12 +27,12 @@ func TestVotersChangeOnceTheMetadataStoreIsNoLongerFull(t *testing.T) {
 	sim := newSimulation(1, 1, 5)
 	sim.startBroadcastWithout(nil)
 	lost := sim.record.Voters[0]
-	sim.broadcasters[0].side, sim.record.IsReadOnly = sim.listHolders(), true
+	sim.broadcasters[0].side, sim.record.Store.IsReadOnly = sim.listHolders(), true
 	sim.findServer(lost.ID).crashProcess(time.Hour)
 	if sim.expectSaves(time.Minute); sim.refusedSwapCount > 1 {
 		t.Errorf("%d swaps went to the full store, expected only the one that finds it full", sim.refusedSwapCount)
 	}
-	sim.record.IsReadOnly = false
+	sim.record.Store.IsReadOnly = false
 	if sim.expectSaves(10 * time.Second); slices.Contains(sim.record.Voters, lost) || sim.record.PreviousForcedFailoverQuorum > 0 {
 		t.Errorf("record = %+v, expected other voters", sim.record)
 	}
