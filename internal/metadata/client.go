@@ -85,7 +85,8 @@ func NewClient(options Options) (*Client, error) {
 	}
 	shared, retained := subject{etcd, options.Logger, options.Self.ID}, newHistoryKeeper(options.RetainedHistory)
 	client := &Client{
-		subject: shared, Membership: newMembership(shared, options, retained), KeyStore: newKeyStore(shared, options.KeyTable, options.Secrets.DeriveKeys("stream key")),
+		subject: shared, Membership: newMembership(shared, options, retained),
+		KeyStore:     newKeyStore(shared, options.KeyTable, options.Secrets.DeriveKeys("stream key")),
 		EncoderStore: &EncoderStore{subject: shared}, EventStore: &EventStore{shared},
 	}
 	client.StreamStore = &StreamStore{subject: shared, keys: client.KeyStore, retained: retained, barrier: store.NewWatchBarrier()}

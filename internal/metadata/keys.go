@@ -50,7 +50,9 @@ type KeyStore struct {
 }
 
 func newKeyStore(shared subject, records []KeyTableRecord, signer keySigner) *KeyStore {
-	keys := &KeyStore{subject: shared, signer: signer, cache: &keyCache{entries: make(map[string]cachedKey)}, keyReads: semaphore.NewWeighted(maxKeyReads)}
+	keys := &KeyStore{
+		subject: shared, signer: signer, cache: &keyCache{entries: make(map[string]cachedKey)}, keyReads: semaphore.NewWeighted(maxKeyReads),
+	}
 	keys.keyFollower = newKeyFollower(keys, records)
 	return keys
 }

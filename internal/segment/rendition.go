@@ -63,7 +63,9 @@ type renditionList struct {
 
 // NewRenditions validates declared, and sorts it by descending bitrate. An empty list gives the zero value.
 func NewRenditions(declared []Rendition) (Renditions, error) {
-	return internRenditions(slices.SortedStableFunc(slices.Values(declared), func(a, b Rendition) int { return cmp.Compare(b.BitrateBps, a.BitrateBps) }))
+	return internRenditions(slices.SortedStableFunc(slices.Values(declared), func(a, b Rendition) int {
+		return cmp.Compare(b.BitrateBps, a.BitrateBps)
+	}))
 }
 
 // ParseRenditions is the inverse of Renditions.String. It keeps the order of text.
@@ -133,7 +135,8 @@ func (r Rendition) ValidateFormat() error {
 	case !codecsPattern.MatchString(r.Codecs):
 		return fmt.Errorf("codecs of rendition %q is %.100q, expected up to 96 characters such as \"avc1.64001f,mp4a.40.2\"", r.Name, r.Codecs)
 	case min(r.Width, r.Height) < 0 || max(r.Width, r.Height) > maxDimension || (r.Width == 0) != (r.Height == 0):
-		return fmt.Errorf("resolution of rendition %q is %dx%d, expected none, or 1 to %d in both dimensions", r.Name, r.Width, r.Height, maxDimension)
+		return fmt.Errorf("resolution of rendition %q is %dx%d, expected none, or 1 to %d in both dimensions",
+			r.Name, r.Width, r.Height, maxDimension)
 	}
 	return nil
 }
