@@ -26,6 +26,8 @@ type IngressEvent struct {
 	Exchange
 	// Frames has the index in the encoder's input of each video frame of a segment.
 	Frames []int `json:"frames,omitempty"`
+	// SendsFiles reports that a connection is a run of ffmpeg's HLS muxer, which cuts the segments itself.
+	SendsFiles bool `json:"sends_files,omitempty"`
 	// Numbers are the segments of a listing.
 	Numbers []uint64 `json:"numbers,omitempty"`
 }

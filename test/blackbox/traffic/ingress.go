@@ -163,7 +163,7 @@ func (l *Load) runIngressEncoders(ctx context.Context, stream *stream) {
 		err := encoder.Run()
 		connection.FinishedAt, connection.Canceled, connection.Error, connection.Detail = l.getOffset(), encoderContext.Err() != nil, fmt.Sprint(err), output.String()
 		cancel()
-		l.ingressEvents.addEvent(history.IngressEvent{Exchange: connection})
+		l.ingressEvents.addEvent(history.IngressEvent{Exchange: connection, SendsFiles: node.Role == deployment.RoleDirectory})
 	}
 }
 

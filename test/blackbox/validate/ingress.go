@@ -81,11 +81,24 @@ func (v *validator) validateListing(e *history.IngressEvent, firstEvents map[par
 // validateFrames checks that a segment has consecutive frames of the encoder, which no other segment has.
 func (v *validator) validateFrames(e *history.IngressEvent, frameNumbers map[streamFrame]uint64) {
 	for position, frame := range e.Frames {
-		v.checkCondition(frame != history.UnknownFrame && frame == e.Frames[0]+position, "ingress/wrong-frames", &e.Exchange, "number %d has the frames %v", e.Number, e.Frames)
+		previous := frame - 1
+		if position > 0 {
+			previous = e.Frames[position-1]
+		}
+		v.checkExcusable(frame != history.UnknownFrame && frame == previous+1, frame == previous+2 && v.isDroppedByMuxer(e.Stream, previous+1),
+			"ingress/wrong-frames", &e.Exchange, "number %d has frame %d after frame %d", e.Number, frame, previous)
 		key := streamFrame{e.Stream, frame}
 		v.checkCondition(frameNumbers[key] == 0, "ingress/frame-repeated", &e.Exchange, "frame %d is in numbers %d and %d", frame, frameNumbers[key], e.Number)
 		frameNumbers[key] = e.Number
 	}
+}
+
+// isDroppedByMuxer reports whether ffmpeg's HLS muxer could not reach its node at the frame. It then drops that keyframe, and extends its file.
+func (v *validator) isDroppedByMuxer(stream string, frame int) bool {
+	return slices.ContainsFunc(v.IngressEvents, func(run *history.IngressEvent) bool {
+		sentAt := run.HeadersAt + time.Duration(frame-int(run.Index))*history.FrameDuration
+		return run.SendsFiles && run.Stream == stream && run.HeadersAt <= sentAt && sentAt <= run.FinishedAt && v.isReceiverFailing(run.Node, sentAt)
+	})
 }
 
 func (v *validator) validateMediaOrder(previous, e *history.IngressEvent) {
@@ -123,7 +136,7 @@ func (v *validator) validateConnection(e *history.IngressEvent, frameNumbers map
 
 // isReceiverFailing reports whether the node to which an encoder sends fails before the frame of sentAt is in a whole segment.
 func (v *validator) isReceiverFailing(node string, sentAt time.Duration) bool {
-	faults := v.listFaults(sentAt, sentAt+openTailTime, history.ScopeTransparent, history.ScopePartition)
+	faults := v.listFaults(sentAt, sentAt+openTailTime, history.ScopeTransparent, history.ScopePartition, history.ScopeCluster)
 	return slices.ContainsFunc(faults, func(fault history.Fault) bool { return slices.Contains(fault.Nodes, node) })
 }
 

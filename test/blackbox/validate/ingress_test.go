@@ -54,25 +54,32 @@ func (f *ingressFixture) partitionNodes(nodes ...string) {
 	f.Faults[0].Nodes, f.Faults[0].Snapshot = nodes, map[string]history.Placement{"show": {Owner: "server-1", Backup: "server-2"}}
 }
 
+// dropFrame removes one frame inside segment 5, while the encoder's node is failing.
+func (f *ingressFixture) dropFrame(sendsFiles bool) {
+	f.received[5].Frames, f.connection.Node, f.connection.SendsFiles = slices.Delete(f.received[5].Frames, 3, 4), "directory-1", sendsFiles
+	f.addFault(history.ScopeTransparent, "directory-1", 8, 9)
+}
+
 func TestEachCheckOfAnIngressFindsItsViolation(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		check          string
 		plantViolation func(f *ingressFixture)
 	}{
-		"none":                      {"", func(*ingressFixture) {}},
-		"loss of both holders":      {"", func(f *ingressFixture) { f.loseFrames(history.ScopeHolders) }},
-		"loss of one holder":        {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeServer) }},
-		"partition of both holders": {"", func(f *ingressFixture) { f.partitionNodes("server-1", "server-2") }},
-		"partition of one holder":   {"ingress/frame-lost", func(f *ingressFixture) { f.partitionNodes("server-1", "server-3") }},
-		"failed receiver":           {"", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent); f.connection.Node = "server-1" }},
-		"another directory node":    {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent) }},
-		"silent end":                {"ingress/frame-lost", func(f *ingressFixture) { f.connection.FinishedAt *= 2 }},
-		"no marker":                 {"ingress/unmarked-loss", func(f *ingressFixture) { f.loseFrames(history.ScopeHolders); f.received[6].Discontinuity = false }},
-		"loss inside":               {"ingress/wrong-frames", func(f *ingressFixture) { f.received[5].Frames = slices.Delete(f.received[5].Frames, 3, 4) }},
-		"damaged frame":             {"ingress/wrong-frames", func(f *ingressFixture) { f.received[5].Frames = []int{history.UnknownFrame} }},
-		"saved twice":               {"ingress/frame-repeated", func(f *ingressFixture) { f.addSegment(history.KindMediaFetch, 5, 70).Number = 99 }},
-		"two contents":              {"ingress/conflict", func(f *ingressFixture) { f.read[5].Digest = "other" }},
-		"delivered twice":           {"ingress/out-of-order", func(f *ingressFixture) { f.addSegment(history.KindMediaDelivery, 5, 0.2) }},
+		"none":                         {"", func(*ingressFixture) {}},
+		"loss of both holders":         {"", func(f *ingressFixture) { f.loseFrames(history.ScopeHolders) }},
+		"loss of one holder":           {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeServer) }},
+		"partition of both holders":    {"", func(f *ingressFixture) { f.partitionNodes("server-1", "server-2") }},
+		"partition of one holder":      {"ingress/frame-lost", func(f *ingressFixture) { f.partitionNodes("server-1", "server-3") }},
+		"failed receiver":              {"", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent); f.connection.Node = "server-1" }},
+		"another directory node":       {"ingress/frame-lost", func(f *ingressFixture) { f.loseFrames(history.ScopeTransparent) }},
+		"silent end":                   {"ingress/frame-lost", func(f *ingressFixture) { f.connection.FinishedAt *= 2 }},
+		"no marker":                    {"ingress/unmarked-loss", func(f *ingressFixture) { f.loseFrames(history.ScopeHolders); f.received[6].Discontinuity = false }},
+		"loss inside":                  {"ingress/wrong-frames", func(f *ingressFixture) { f.dropFrame(false) }},
+		"loss inside a file of ffmpeg": {"", func(f *ingressFixture) { f.dropFrame(true) }},
+		"damaged frame":                {"ingress/wrong-frames", func(f *ingressFixture) { f.received[5].Frames = []int{history.UnknownFrame} }},
+		"saved twice":                  {"ingress/frame-repeated", func(f *ingressFixture) { f.addSegment(history.KindMediaFetch, 5, 70).Number = 99 }},
+		"two contents":                 {"ingress/conflict", func(f *ingressFixture) { f.read[5].Digest = "other" }},
+		"delivered twice":              {"ingress/out-of-order", func(f *ingressFixture) { f.addSegment(history.KindMediaDelivery, 5, 0.2) }},
 		"swapped contents": {"ingress/out-of-order", func(f *ingressFixture) {
 			f.received[5].Frames, f.received[6].Frames = f.read[6].Frames, f.read[5].Frames
 		}},
