@@ -54,7 +54,6 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 		return checkServer(parsed, c.Settings)
 	}
 	heap.LimitGarbage()
-	defer heap.AllocateBallast()()
 	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(terminated))
 }
 

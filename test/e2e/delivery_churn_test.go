@@ -28,7 +28,7 @@ const (
 	churnMaxHeapGrowth      = 12 << 20
 )
 
-// churnUsage is what one node holds. heapTarget is twice the live heap of the last collection.
+// churnUsage is what one node holds. heapTarget is two or three times the live heap of the last collection.
 type churnUsage struct{ goroutineCount, heapTarget, residentBytes float64 }
 
 func readChurnUsage(t *testing.T, c *testcluster.Cluster) map[string]churnUsage {

@@ -8,8 +8,8 @@ import (
 	"runtime/metrics"
 )
 
-// ballastBytes is the least allocation between two garbage collections of a node. With a heap of 4 MB, a hot stream caused
-// two a second on a directory node, and they set the p99 of its lookups (journal/public-lookups.md).
+// ballastBytes is the least allocation between two garbage collections of a directory node. With a heap of 4 MB, a hot
+// stream caused two a second, and they set the p99 of its lookups (journal/public-lookups.md).
 const ballastBytes = 32 << 20
 
 // AllocateBallast raises the live heap by ballastBytes until release is called. Its pages are never touched.
@@ -24,6 +24,10 @@ const (
 	minGarbageBytes = 256 << 20
 	minGCPercent    = 20
 	maxGCPercent    = 100
+	// A small heap may have smallHeapGarbageBytes, within smallHeapGCPercent. Its collections would otherwise take a twentieth
+	// of a server's CPU time (journal/server-cpu-after-the-redesign.md).
+	smallHeapGarbageBytes = 64 << 20
+	smallHeapGCPercent    = 200
 	// gcPercentStep limits the changes, each of which stops the world.
 	gcPercentStep = 10
 )
@@ -31,6 +35,7 @@ const (
 // computeGCPercent allows twice as much garbage as a collection must scan.
 func computeGCPercent(liveBytes, scannedBytes uint64) int {
 	percent := min(100*max(2*scannedBytes, minGarbageBytes)/max(liveBytes, 1), maxGCPercent)
+	percent = max(percent, min(100*smallHeapGarbageBytes/max(liveBytes, 1), smallHeapGCPercent))
 	return max(int(percent/gcPercentStep*gcPercentStep), minGCPercent)
 }
 
