@@ -36,3 +36,10 @@ Measured with 60 streams of 6 Mbit/s on 6 cores, in parts of 500 ms, alternately
 | RTMP | 0.69, 0.62, 0.66 | 0.60, 0.86, 0.63 |
 
 RTMP's 0.86 was not traced. The host was shared, with a load average of about 60.
+
+## The wait for a missing packet
+
+A second, model-run reading found that a packet was given up after the caller's latency, 120 ms by default. That is the rule of a receiver with a playout deadline. This one has none, and the loss costs the video until
+the next keyframe, while SRT's specification lets a sender repeat a packet for at least 1 s. The wait is now at least 1 s, and it delays nothing without a loss.
+
+With ffmpeg's libsrt at its default latency, and a relay that dropped one packet and its repetitions for 500 ms, three of three runs had a discontinuity before, and none after.

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// minLatency and maxLatency bound the wait for a missing packet.
-	minLatency  = 120 * time.Millisecond
-	maxLatency  = 8 * time.Second
-	idleTimeout = 8 * time.Second
+	minLatency = 120 * time.Millisecond
+	// minLossTimeout and maxLossTimeout bound the wait for a missing packet. libsrt can repeat a packet for 1 s at any
+	// latency, and giving one up costs the video until the next keyframe.
+	minLossTimeout = time.Second
+	maxLossTimeout = 8 * time.Second
+	idleTimeout    = 8 * time.Second
 	// announcedVersion is SRT 1.5.4, the first with the format of AES-GCM that the cipher has.
 	announcedVersion = 0x010504
 )
@@ -110,7 +112,7 @@ func (c *connection) sendHandshake() {
 	c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_HANDSHAKE}, &c.handshake)
 }
 
-// acceptCaller sends the conclusion, without a packet filter, and returns the latency.
+// acceptCaller sends the conclusion, without a packet filter, and returns how long to wait for a missing packet.
 func (c *connection) acceptCaller() time.Duration {
 	answer, requested := &c.handshake, c.handshake.SRTHS
 	latency := max(time.Duration(requested.SendTSBPDDelay)*time.Millisecond, minLatency)
@@ -122,14 +124,14 @@ func (c *connection) acceptCaller() time.Duration {
 	}
 	c.inbox.takeDatagrams()
 	c.sendHandshake()
-	return min(latency, maxLatency)
+	return min(max(latency, minLossTimeout), maxLossTimeout)
 }
 
 func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 	demuxer, firstNumber := media.NewDemuxer(sink), int64(c.handshake.InitialPacketSequenceNumber.Val())
 	defer c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
 	r := &receiver{
-		connection: c, window: window{sink: demuxer, nextNumber: firstNumber}, latency: c.acceptCaller(), current: packet.NewPacket(nil),
+		connection: c, window: window{sink: demuxer, nextNumber: firstNumber}, lossTimeout: c.acceptCaller(), current: packet.NewPacket(nil),
 		confirmedNumber: firstNumber, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2,
 	}
 	// After any other end, the sink would take the buffered frame for activity of the encoder.

@@ -111,3 +111,13 @@ func FuzzInput(f *testing.F) {
 		}
 	})
 }
+
+func TestMissingPacketIsAwaitedForAsLongAsTheCallerCanRepeatIt(t *testing.T) {
+	for latencyMilliseconds, expected := range map[uint16]time.Duration{0: time.Second, 120: time.Second, 3000: 3 * time.Second, 60000: 8 * time.Second} {
+		c := &connection{peer: newPeer(1, func([]byte) {})}
+		c.handshake.SRTHS = &packet.CIFHandshakeExtension{SendTSBPDDelay: latencyMilliseconds}
+		if actual := c.acceptCaller(); actual != expected {
+			t.Errorf("loss timeout at a latency of %d ms = %v, expected %v", latencyMilliseconds, actual, expected)
+		}
+	}
+}

@@ -6,5 +6,6 @@
 //
 //   - A panic ends one connection, or drops one handshake.
 //   - A caller has no state before it returns its cookie.
-//   - Payloads reach the demultiplexer in order and without delay. A missing one is awaited for the latency, and then marked as lost.
+//   - Payloads reach the demultiplexer in order and without delay. A missing one is awaited for the latency or 1 s,
+//     whichever is longer, and then marked as lost.
 package srt

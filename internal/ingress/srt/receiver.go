@@ -24,8 +24,8 @@ var errCallerShutdown = errors.New("SRT caller has shut down")
 // receiver runs the protocol of an accepted connection.
 type receiver struct {
 	*connection
-	window  window
-	latency time.Duration
+	window      window
+	lossTimeout time.Duration
 	// current is reused for each datagram.
 	current packet.Packet
 	// keyMaterial is that of the latest key refresh.
@@ -121,7 +121,7 @@ func (r *receiver) refreshKey(encoded []byte) error {
 
 // handleTick marks the expired gaps, and sends the control packets that are due.
 func (r *receiver) handleTick(now time.Time) error {
-	if err := r.window.writeHeld(now.Add(-r.latency)); err != nil {
+	if err := r.window.writeHeld(now.Add(-r.lossTimeout)); err != nil {
 		return err
 	}
 	if bounds := r.window.takeRequests(now, max((r.roundTrip+4*r.roundTripVariance)/2, minRequestInterval)); bounds != nil {
