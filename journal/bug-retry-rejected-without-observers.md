@@ -54,3 +54,20 @@ that ignore `broadcast-interrupted`, on which the API has always told them to st
 
 **The same wait without an unresolved range.** Seed 3412 of `TestFaultSchedules` fails its check of progress, at 6c1ed82 too. Every copy of one segment is damaged, so the owner cannot exclude that an
 ended broadcast's upload is that segment. The publisher only repeats the 503, and saves again 315 s after the last restart. The check was not loosened. The other seeds up to 5412 pass.
+
+## Limit: an upload that only the lost servers know
+
+Promise 6 forbids a save to wait for all nodes, because a paused server that is no holder excuses no delay. So in any design, some upload u is acknowledged or delivered while only a proper subset K of the nodes knows of it.
+Let K then crash, and let the publisher, which has had no response, repeat u. The other nodes see the same in three executions:
+
+| Before the crash | Wrong answer to the repetition |
+|---|---|
+| u has not arrived | None |
+| u was saved as n | A new number breaks `one-content/retry-renumbered`. 409 makes the publisher save the same media again in a new broadcast |
+| Other bytes were saved under its index, as n | 200 with n breaks `one-content/conflict` |
+
+Only 503 is right in all three, until K returns or the window of n has expired. A publisher that does nothing but repeat is offline for that long. The problem type tells it how to go on, which takes one save.
+
+That K is the two holders is a choice, and the attempt above has its numbers: a third node in K shortens the wait only if that node survives, and every save waits for it.
+
+**Changed test.** The expected failure is now `TestUploadThatLostHoldersMayHaveSavedGets503AndANewBroadcastStartsAtOnce`, with the same faults. It asserts the type of each 503, and the save of a new broadcast.

@@ -26,3 +26,12 @@ regions on loopback. One run on a heavily loaded machine, with 6 s for each medi
 
 hls.js does not catch up by default, so it keeps the hold-back of 1.5 s plus the age of the newest part at its join. Its target of 2,000 needs shorter parts or a shorter hold-back.
 Neither has been tried, and the CPU time for a viewer is not measured.
+
+## Why video.js freezes
+
+The playlist is not the cause. The debug log of video.js 8.24.2 shows that it loads and appends every part in time, and that its buffer has only the first two parts of each segment (12.0 to 12.8 s, of a segment of 4 s).
+Its transmultiplexer, mux.js, repairs MPEG-TS that starts without a keyframe by prepending the last cached group of pictures. After the second part, that "group" is the previous part, which has no keyframe either.
+The append then overlaps the buffer without a keyframe, and Chromium drops the frames until the next one.
+
+With the same playlist and `fragmented-mp4`, which video.js appends unchanged, one run of 20 s had no freeze and a latency of 1,133 ms. With MPEG-TS it had four freezes of 3 to 5 s.
+No tag disables that repair. A keyframe in each part would avoid it, but is the encoder's choice. The ingress keeps MPEG-TS as its default [for GStreamer](ingress-container.md).

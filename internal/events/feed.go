@@ -2,13 +2,16 @@ package events
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/api"
@@ -40,6 +43,8 @@ type Feed struct {
 	metrics sequencerMetrics
 	// changed is closed and replaced after each change of the feed.
 	changed atomic.Pointer[chan struct{}]
+	// reads coalesces the reads that one change causes for the clients of one cursor.
+	reads singleflight.Group
 }
 
 // NewFeed returns a Feed. The caller must call Run.
@@ -76,14 +81,30 @@ func (f *Feed) WaitForEvents(ctx context.Context, after string, limit int) (api.
 	deadline := time.Now().Add(maxWaitTime)
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
-	for {
-		changed := *f.changed.Load()
-		page, err := f.options.Store.ReadEvents(ctx, after, limit)
-		if err != nil || len(page.Events) > 0 || after == api.CursorLatest {
-			return page, err
-		}
+	changed := *f.changed.Load()
+	page, err := f.options.Store.ReadEvents(ctx, after, limit)
+	for err == nil && len(page.Events) == 0 && after != api.CursorLatest {
 		if err := timing.WaitForChange(ctx, changed, time.Until(deadline)); err != nil || !notify.IsClosed(changed) {
 			return page, nil //nolint:nilerr // The empty page is still a correct answer.
 		}
+		changed = *f.changed.Load()
+		page, err = f.readSharedPage(ctx, changed, after, limit)
+	}
+	return page, err
+}
+
+// readSharedPage returns the result of a read that has started since changed became current. Callers must not modify the events.
+func (f *Feed) readSharedPage(ctx context.Context, changed chan struct{}, after string, limit int) (api.EventPage, error) {
+	results := f.reads.DoChan(fmt.Sprintf("%p %d %s", changed, limit, after), func() (any, error) {
+		defer runtime.KeepAlive(changed) // Its address is in the key.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), etcdTimeout)
+		defer cancel()
+		return f.options.Store.ReadEvents(ctx, after, limit)
+	})
+	select {
+	case result := <-results:
+		return result.Val.(api.EventPage), result.Err
+	case <-ctx.Done():
+		return api.EventPage{}, ctx.Err()
 	}
 }

@@ -36,13 +36,8 @@ func decodeListing(response *logpb.DescribeResponse) segment.Listing {
 	return listing
 }
 
-// ListUploads is ListWindow with the upload of each segment. Like an upload, it starts the recovery
-// of a stream whose holders do not answer.
-func (s *Service) ListUploads(ctx context.Context, stream string) ([]metadata.EntryHeader, error) {
-	return s.ListRenditionUploads(ctx, stream, "")
-}
-
-// ListRenditionUploads is ListUploads in the rendition that selector resolves to. It includes the gaps.
+// ListRenditionUploads is ListWindow with the upload of each segment, in the rendition that selector resolves to. It includes
+// the gaps. Like an upload, it starts the recovery of a stream whose holders do not answer.
 func (s *Service) ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error) {
 	inspection := time.AfterFunc(ownerCheckDelay, func() { s.inspectStream(stream) })
 	defer inspection.Stop()

@@ -27,13 +27,8 @@ const (
 	recordLookupTimeout = time.Second
 )
 
-// ReadSegment returns a segment of the window, from whichever server stores it. Its error is
-// segment.ErrNotSaved or segment.ErrExpired only if that is certain.
-func (s *Service) ReadSegment(ctx context.Context, stream string, number uint64) (*segment.Segment, error) {
-	return s.ReadRenditionSegment(ctx, stream, "", number)
-}
-
-// ReadRenditionSegment is ReadSegment in the rendition that selector resolves to. A gap is a segment with IsGap.
+// ReadRenditionSegment returns a segment of the window in the rendition that selector resolves to, from whichever server
+// stores it. A gap is a segment with IsGap. Its error is segment.ErrNotSaved or segment.ErrExpired only if that is certain.
 func (s *Service) ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error) {
 	if s.isTakenDown(stream, number) {
 		return nil, segment.ErrExpired
@@ -41,7 +36,7 @@ func (s *Service) ReadRenditionSegment(ctx context.Context, stream, selector str
 	return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Rendition: selector, Number: number})
 }
 
-// ReadPart is ReadSegment for one part. A segment that was uploaded whole is its own part 0.
+// ReadPart is ReadRenditionSegment for one part. A segment that was uploaded whole is its own part 0.
 func (s *Service) ReadPart(ctx context.Context, stream string, number uint64, index int) (*segment.Part, error) {
 	return s.ReadRenditionPart(ctx, stream, "", number, index)
 }
@@ -76,7 +71,7 @@ func decodeStored(request *logpb.ReadRequest, response *logpb.ReadResponse, save
 	return whole
 }
 
-// IsSegmentStored reports whether ReadSegment finds the segment on this server.
+// IsSegmentStored reports whether ReadRenditionSegment finds the segment on this server.
 func (s *Service) IsSegmentStored(stream string, number uint64) bool {
 	return s.lookUpSegment(&logpb.ReadRequest{Stream: stream, Number: number}).Segment != nil
 }

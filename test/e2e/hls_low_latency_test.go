@@ -8,6 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/timing"
@@ -66,11 +67,15 @@ func TestPlayersPlayLowLatencyHLS(t *testing.T) {
 	checkPhase("new broadcast")
 }
 
-// The join must succeed, although the hold-back ends several parts after a keyframe.
-func TestVideoJSPlaysLowLatencyHLSWithoutFreezes(t *testing.T) {
-	t.Parallel()
+// startVideoJS waits for the join, which must succeed although the hold-back ends several parts after a keyframe.
+func startVideoJS(t *testing.T, ingressFlags ...string) browserPlayer {
 	browser := startBrowser(t)
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, Ingress: true})
+	if ids := c.ListIDs(cluster.RoleIngress); len(ingressFlags) > 0 {
+		c.StopNodes(ids...)
+		c.SetFlags(ids[0], ingressFlags...)
+		c.RestartNodes(ids...)
+	}
 	startClockEncoder(t, newIngressStream(t, c, "show").buildURL(c.RTMPURLs[0]), 4*time.Second)
 	waitForLiveStream(t, c, "show")
 	player := openClockPlayer(t, browser, serveLibraryPlayer(t, "video.js", c.DirectoryURLs[0]+"/hls/show/low-latency.m3u8"))
@@ -79,6 +84,13 @@ func TestVideoJSPlaysLowLatencyHLSWithoutFreezes(t *testing.T) {
 	if message != "" {
 		t.Fatalf("the video has the error %q, expected none", message)
 	}
+	return player
+}
+
+// The transmultiplexer of video.js precedes each part of MPEG-TS without a keyframe with the previous part, which has none either.
+func TestVideoJSPlaysLowLatencyHLSWithoutFreezes(t *testing.T) {
+	t.Parallel()
+	player := startVideoJS(t)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		for start := time.Now(); time.Since(start) < progressTimeout; time.Sleep(time.Second) {
 			if freezes, _ := player.takeInterruptions(); slices.ContainsFunc(freezes, func(milliseconds int) bool { return milliseconds > 1000 }) {
@@ -87,4 +99,12 @@ func TestVideoJSPlaysLowLatencyHLSWithoutFreezes(t *testing.T) {
 			}
 		}
 	})
+}
+
+// With MPEG-TS, the buffer has only the first two parts of each segment.
+func TestVideoJSBuffersEveryPartOfFragmentedMP4(t *testing.T) {
+	t.Parallel()
+	player := startVideoJS(t, "--fragmented-mp4=true")
+	runInWindow(player.browserWindow, chromedp.Poll[bool](
+		`(({buffered}) => buffered.length > 0 && buffered.end(buffered.length - 1) - buffered.start(buffered.length - 1) > 6)(document.querySelector("video"))`))
 }
