@@ -31,7 +31,7 @@
 // renditions, of which one lags by 3 s and one stops for 12 s in every 30 s. Each stream has 12 viewers, and some
 // switch renditions. renditions/* checks that a number has one index in all renditions, and that no save takes over 2
 // s. The checks parts/* apply the promises for parts (docs/promises.md) to what their applications get, and to a fetch
-// of every part at the end. They do not check those viewers' freshness or admission.
+// of every part at the end. They check those viewers' freshness and skips only outside the faults of servers.
 //
 // --ingress adds streams over RTMP, SRT and ffmpeg's HLS muxer, and aims the faults at their servers too. ffmpeg sends
 // H.264 whose frames all differ, with AAC. It is killed every one to three minutes, and reconnects at the next ingress. Six Go

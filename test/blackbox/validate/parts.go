@@ -25,14 +25,19 @@ type partValidator struct {
 	saves map[streamDigest]*history.PartEvent
 	// firstEvents has the first acknowledgement, receipt or fetch of each part.
 	firstEvents map[partID]*history.PartEvent
+	// lastPartSaves has the acknowledgement that completes each segment, under the ID of its part 0.
+	lastPartSaves map[partID]*history.PartEvent
 }
 
 func (v *validator) validateParts() {
-	p := partValidator{v, map[streamDigest]*history.PartEvent{}, map[partID]*history.PartEvent{}}
+	p := partValidator{v, map[streamDigest]*history.PartEvent{}, map[partID]*history.PartEvent{}, map[partID]*history.PartEvent{}}
 	slices.SortStableFunc(v.PartEvents, func(a, b *history.PartEvent) int { return cmp.Compare(a.FinishedAt, b.FinishedAt) })
 	for _, e := range v.PartEvents {
 		if e.Kind == history.KindPartSave {
 			p.saves[streamDigest{e.Stream, e.Digest}] = e
+			if e.IsLast && e.Number != 0 {
+				p.lastPartSaves[partID{e.Stream, e.Rendition, e.Number, 0}] = e
+			}
 			v.checkExcusable(e.Error == "" || e.Canceled, v.hasUpstreamFault(e.Stream, "", v.findEtcdWaitStart(e.StartedAt, e.FinishedAt), e.FinishedAt),
 				"parts/upload-dropped", &e.Exchange, "part %d of index %d", e.Part, e.Index)
 		}
@@ -53,6 +58,7 @@ func (v *validator) validateParts() {
 	}
 	for _, events := range receipts {
 		p.validateReceipts(events)
+		p.validateTimeliness(events)
 	}
 }
 
@@ -116,6 +122,25 @@ func (p partValidator) validateWhole(e *history.PartEvent) {
 	p.checkCondition(isEqual, "parts/whole-differs", &e.Exchange, "number %d is not the concatenation of its parts %v", e.Number, e.HeaderDefects)
 	p.checkCondition(p.firstEvents[partID{e.Stream, e.Rendition, e.Number, len(e.PartDigests)}] == nil, "parts/withdrawn", &e.Exchange,
 		"number %d ends after %d parts, but a client has had the next", e.Number, len(e.PartDigests))
+}
+
+// validateTimeliness checks that a viewer, whose link is unlimited, gets the successor of each whole segment in time.
+// Only a fault excuses a delay or a skip, so this also finds a viewer that was dropped under overload.
+func (p partValidator) validateTimeliness(events []*history.PartEvent) {
+	var previous *history.PartEvent
+	for _, e := range events {
+		if e.Kind != history.KindWholeSegment {
+			continue
+		}
+		if previous != nil && previous.Rendition == e.Rendition {
+			if save := p.lastPartSaves[partID{e.Stream, e.Rendition, previous.Number + 1, 0}]; save != nil {
+				isExcused := p.hasServerFault(previous.FinishedAt, e.FinishedAt)
+				p.checkExcusable(e.Number == save.Number, isExcused, "parts/skipped", &e.Exchange, "number %d follows %d", e.Number, previous.Number)
+				p.checkExcusable(e.FinishedAt-save.FinishedAt <= freshnessBound, isExcused, "parts/late", &e.Exchange, "number %d was whole at %v", save.Number, save.FinishedAt)
+			}
+		}
+		previous = e
+	}
 }
 
 // validateReceipts checks the order and the markers of one viewer's parts.

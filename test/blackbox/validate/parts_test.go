@@ -103,8 +103,13 @@ func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 		"other index":        {"renditions/unaligned", func(f *partFixture) { f.addRendition().Index = 3 }},
 		"delayed rendition":  {"renditions/save-delayed", func(f *partFixture) { f.addRendition().StartedAt = 0 }},
 		"other rendition":    {"parts/wrong-upload", func(f *partFixture) { f.receipts[20].Digest = f.addRendition().Digest }},
-		"no gap":             {"parts/unmarked-skip", func(f *partFixture) { f.abandonSegment(); f.receipts[30].Gap = "" }},
-		"no discontinuity":   {"parts/unmarked-skip", func(f *partFixture) { f.closeSegmentEarly(); f.receipts[30].Discontinuity = false }},
+		"late segment":       {"parts/late", func(f *partFixture) { moveExchange(&f.wholes[3].Exchange, 13.2) }},
+		"marked skip": {"parts/skipped", func(f *partFixture) {
+			f.removeEvents(f.receipts[20], f.receipts[21], f.wholes[2])
+			f.receipts[30].Gap, f.receipts[30].Discontinuity = "2-2", true
+		}},
+		"no gap":           {"parts/unmarked-skip", func(f *partFixture) { f.abandonSegment(); f.receipts[30].Gap = "" }},
+		"no discontinuity": {"parts/unmarked-skip", func(f *partFixture) { f.closeSegmentEarly(); f.receipts[30].Discontinuity = false }},
 	} {
 		f := newPartFixture()
 		testCase.plantViolation(f)
