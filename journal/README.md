@@ -90,6 +90,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
 - [overload-recovery](overload-recovery.md): Recovering from a lack of CPU or packets
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
+- [pacing-cost](pacing-cost.md): The CPU time of BBR's pacing
 - [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
 - [parts-cpu](parts-cpu.md): The CPU time of parts
@@ -141,6 +142,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [scale-after-the-redesign](scale-after-the-redesign.md): Scale after the redesign
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
+- [server-cpu-after-the-redesign](server-cpu-after-the-redesign.md): A lab server's CPU time and connections after the redesign
 - [server-mix](server-mix.md): One server with real bytes
 - [serving-leases](serving-leases.md): Serving needs a lease, and a revocation needs evidence
 - [shared-standbys](shared-standbys.md): Standbys that can take a whole region
