@@ -13,6 +13,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [backbone](backbone.md): Sources and backups on a backbone with limits
 - [background-bandwidth](background-bandwidth.md): Bandwidth for window fetches and repair
 - [background-cost](background-cost.md): What a server costs without viewers
+- [background-joins](background-joins.md): The tails of background joins and HLS joins
 - [backlog-after-faults](backlog-after-faults.md): A backlog after a fault
 - [baseline](baseline.md): Baseline
 - [browsing-and-usage](browsing-and-usage.md): A ranking refreshed while in use, and usage kept by each server
