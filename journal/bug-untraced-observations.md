@@ -159,3 +159,8 @@ All 146 cases of the bugs that were known at 074a7c2 pass at 8c6f5ed, and the te
 | A drain omits segments from before a restore | It removes both holders first | A restore waits for former servers |
 | The observers' table is full | 1,100 streams start 60 broadcasts each | A stream's starts are limited |
 | A copied token of a dead server | It takes the lowest of four counts of slots, within a slot's idle time. All four are 2 at 074a7c2 | One count often included the reservation of a planned move |
+
+## The default rendition after a new broadcast
+
+By reading only: `followRendition` serves the slot's rendition, under its right name, if the server cannot acquire the requested one in time. A viewer's slot has the default after a broadcast that lacked its name,
+and a dead server can delay the new copy. The alternative is 503, so the behavior stays, and the manual now states it. It was not reproduced. The stops of hls.js and of the rewound page remain untraced.

@@ -48,7 +48,17 @@ The earlier attempts raised one timeout for the whole start. The rule that they 
 Each completed step (a stored section, a variant, the run's first save) now starts the 15 s of the waiting files again, for at most 2 minutes. An outage completes no step, so it holds no more bodies than before.
 A file also gave up its section after 8 s while its own server was still storing it.
 
-In virtual time both runs are saved whole with swaps of 4, 7 and 10 s. The owner's own calls are not delayed in that test, and it was not repeated on real processes.
+In virtual time both runs are saved whole with swaps of 4, 7 and 10 s. The owner's own calls are not delayed in that test.
+
+Real processes show no gain in the simplest case. One fMP4 run of 45 s at a server behind a proxy that delays etcd, one run each:
+
+| Round trip | Saved before | Saved now |
+|---|---|---|
+| 1.6, 2, 2.6 and 2.9 s | 22, none refused | 22, none refused |
+| 3.5 and 4.5 s | 0 | 0 |
+
+From 3 s the owner's own calls time out, so no publisher can start a broadcast. That timeout stays: with 2 s for an inspection, it must fit into the 6 s of a forwarded upload.
+The rule can help only where the chain is longer, as with several variants or a run that follows another. Those were not measured on real processes.
 
 **Found on the way.** A file read the record with a timeout of 1 s, so far from etcd it never saw a section that another server had stored. That read now gets 5 s once the section has been missed.
 
@@ -56,6 +66,7 @@ In virtual time both runs are saved whole with swaps of 4, 7 and 10 s. The owner
 
 A new broadcast needs etcd, ffmpeg sends a file once, and files keep arriving. Let etcd answer its first call after D. Until D, the servers see the same as in an outage without an end, in which their finite
 memory and disks force them to discard a file at some time T. So for D > T every design loses a file. T is a choice: 15 s without a step, the backlog that the cluster accepts from any publisher.
+So is the 3 s after which an owner's call counts as unanswered.
 The safe answer is 503, and the run starts with a later file.
 
 ## Wrong keys: a signature
