@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	cryptorand "crypto/rand"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/test/blackbox/deployment"
 	"bitlark.example/bitlark/test/blackbox/history"
 )
 
@@ -30,6 +32,7 @@ const (
 	probeTimeout = 7 * time.Second
 	// The probes of a stream slow down once its last admin call is confirmed, and continue to the end of the run.
 	probeInterval, retiredProbeInterval = 100 * time.Millisecond, time.Second
+	sweepInterval                       = 2 * time.Second
 	// maxLearnedURLCount bounds the URLs from responses that later probes draw from.
 	maxLearnedURLCount = 12
 )
@@ -47,8 +50,8 @@ type restrictedStream struct {
 
 	mu sync.Mutex // Guards the fields below.
 	// learnedURLs has the latest URLs of Location, Link and playlists, with any valid signature.
-	learnedURLs  []string
-	newestNumber uint64
+	learnedURLs               []string
+	firstNumber, newestNumber uint64
 }
 
 // signPlayback follows docs/integrate/private-streams.md.
@@ -81,6 +84,7 @@ func (s *restrictedStream) runLifeCycle(ctx context.Context, random *rand.Rand) 
 	defer retireStream()
 	s.startEncoder(activeContext)
 	s.clients.Go(func() { s.followLinks(activeContext) })
+	s.clients.Go(func() { s.fetchAtEveryServer(activeContext) })
 	s.clients.Go(func() {
 		for WaitForDuration(activeContext, probeInterval) || WaitForDuration(ctx, retiredProbeInterval) {
 			s.requests.Go(func() { s.sendRandomProbe(ctx) })
@@ -143,7 +147,7 @@ func (s *restrictedStream) recordSave(result client.PartResult) {
 		return
 	}
 	s.mu.Lock()
-	s.newestNumber = result.Number
+	s.firstNumber, s.newestNumber = cmp.Or(s.firstNumber, result.Number), result.Number
 	s.mu.Unlock()
 	s.accessEvents.addEvent(history.AccessEvent{Route: history.RouteUpload, Exchange: history.Exchange{
 		Kind: history.KindProbe, Stream: s.name, UsesGoClient: true, Status: http.StatusCreated, Number: result.Number,
@@ -174,6 +178,20 @@ func (s *restrictedStream) followLinks(ctx context.Context) {
 			url = result.nextURL
 		} else if WaitForDuration(ctx, time.Second/2); result.Status != http.StatusForbidden {
 			url = s.drawNodeURL() + strings.TrimPrefix(url, s.cluster.FindNode(url).URL)
+		}
+	}
+}
+
+// fetchAtEveryServer requests the first segment without a signature. A holder that is cut off has that one.
+func (s *restrictedStream) fetchAtEveryServer(ctx context.Context) {
+	for WaitForDuration(ctx, sweepInterval) {
+		s.mu.Lock()
+		segmentPath := fmt.Sprint("/v1/streams/", s.name, "/segments/", s.firstNumber)
+		s.mu.Unlock()
+		for _, server := range s.cluster.ListNodes(deployment.RoleServer) {
+			s.requests.Go(func() {
+				s.sendStreamRequest(ctx, history.AccessEvent{Route: "N", Credential: history.CredentialNone}, http.MethodGet, server.URL+segmentPath, "", "")
+			})
 		}
 	}
 }

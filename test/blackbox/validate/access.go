@@ -67,13 +67,14 @@ func (v *validator) validatePlaybackProbe(e *history.AccessEvent, calls []*histo
 			}
 		}
 	}
-	switch {
+	// A higher rendition on a full server also gets 403.
+	switch isUnauthorized := e.Status == http.StatusForbidden && e.Problem != "no-capacity"; {
 	case e.Credential == history.CredentialValid:
-		v.checkCondition(e.Status != http.StatusForbidden, "access/signed-refused", &e.Exchange, "the signature is valid")
+		v.checkCondition(!isUnauthorized, "access/signed-refused", &e.Exchange, "the signature is valid")
 	case sentAt > privateSince+freshnessBound:
 		v.checkCondition(e.Status != http.StatusOK, "access/unsigned-served", &e.Exchange, "credential %s; private since %v", e.Credential, privateSince)
 	case !mayBePrivate && e.Credential == history.CredentialNone:
-		v.checkExcusable(e.Status != http.StatusForbidden, v.hasFault(e.StartedAt, e.FinishedAt), "access/public-refused", &e.Exchange, "the stream is public")
+		v.checkExcusable(!isUnauthorized, v.hasFault(e.StartedAt, e.FinishedAt), "access/public-refused", &e.Exchange, "the stream is public")
 	}
 }
 

@@ -1,0 +1,86 @@
+# The independent check of ingresses, parts, renditions and access
+
+This check is model-run, by a reader who wrote none of the product's code. It listed the promises of the brief and the manual,
+extended `test/blackbox` where none checked them, and recorded what clients sent and got on real processes.
+
+## What was missing
+
+| Promise | Before | Now |
+|---|---|---|
+| Saved, one content, order, freshness, overload, isolation, HLS | Checked | Unchanged |
+| The same through partitions | Only with several hosts | `partition-*`: `nft` drops both directions of the connections between two sides |
+| Parts and renditions: content, order, durability, alignment | Checked | Unchanged |
+| Parts: freshness, and no drop under overload | No | `parts/late` and `parts/skipped`, outside the faults of servers |
+| RTMP, multitrack RTMP, SRT, ffmpeg's HLS muxer: each frame once, in order, each loss marked, none lost while a holder runs | No | `--ingress`. Each frame of the input differs, and is found again in the segments |
+| An ingress that resumes after its encoder has reconnected elsewhere | No | `pause-ingress` |
+| Private streams, signatures, revoked keys | No | `--access`: every playback route, and the URLs in its responses, with four kinds of signature |
+| Takedowns | One, between two faults | During faults, and probed until the end of the run, through restores |
+| Clips and listings omit nothing; events are stored once and alternate | No | `window/wrong-listing`, `events/*` |
+
+Each new check has a unit test with a violating history. A mutant of the product shows that the recorder can find one too:
+
+| Mutant | Result, in 130 s of `partition-region` with seed 510 |
+|---|---|
+| The ingress drops about one frame in 20 s | 26 violations of `ingress/*` |
+| No lease expires | None at first: the probes asked for new segments, which a holder that is cut off lacks. Since they also fetch the first segment at every server, 40 of `access/*` |
+
+## Findings before the freeze
+
+Ten exploratory runs had the seeds 501 to 509 and 511. Directed scripts tried pairs of features.
+
+| Finding | How | State |
+|---|---|---|
+| An ffmpeg run that overlapped an RTMP encoder for 22 s never saved a file after that encoder had stopped | Directed, without a fault | Fixed |
+| A server with both holders cut off was silent for 2.83 s, because its wait for a lease followed the hold | Seed 503 | Fixed |
+| If etcd stopped just after a takedown, an old `Link` got 204 instead of 410 for 3 s | Seed 503 | Fixed |
+| A Go viewer on 40 kbit/s resumed 4.8 s after its paused server's last byte, through three TLS handshakes | Seed 501 | Open, with an expected failure |
+| The shortened manual had lost the 403 of a higher variant on a full server | Seed 509 | Restored |
+
+Tried without a finding:
+
+- Every URL that the four playlists lead to, with GET, HEAD, `Range` and `If-None-Match`, after a change to private, a takedown and the next broadcast. The streams were MPEG-TS, Opus in MP4, multitrack and ffmpeg's fMP4.
+- A switch with a public stream's token or signature into a private one, and an expired signature on Low-Latency HLS.
+- A clean stop of RTMP, multitrack and SRT: the clip had all 73 frames.
+- Six ffmpeg runs that started in an etcd outage of 30 s. All saved afterwards.
+
+### Errors of the check
+
+These were corrected before the final runs, each against the manual.
+
+| It reported | Why that is no violation |
+|---|---|
+| Parts dropped between a restart of all nodes without etcd's data and the restore | A failover waits for etcd. The check of whole segments already had that rule, which parts now share |
+| Fetches unanswered for 15 s while both holders were cut off together | No other server has the bytes, and the holders have no lease. Their crash was already excused. A partition of one holder excuses nothing |
+| `steering.json` with 200 after a takedown | It lists servers, and has nothing of the stream |
+| 403 for a valid signature | It was `no-capacity`, for a higher rendition on a full server |
+| A keyframe missing inside a file of ffmpeg | `hls_write_packet` returns without that packet when it cannot open the URL. Excused only while that run's node fails |
+| Lost SRT frames; clips without their segments | The recorder took ffmpeg's start for its connection, and misread a clip's URIs |
+
+## The upgrade from 61c0118
+
+A cluster of 61c0118 had a running and an ended broadcast, an ffmpeg run, a stream that `private-streams` lists, a replaced key, an unused key and a takedown.
+Its `bitlark publish` and `bitlark watch` kept running. After `--check`, all nodes stopped, and the new executable started with the same flags.
+Every node then returned every segment, refused the private and the removed stream and both revoked keys, and took the old signature. Retries kept their numbers.
+61c0118's Go publisher, viewer and admin client, its example and its documented ffmpeg command worked unchanged. The fetches were repeated after a crash of all new nodes.
+
+Segments that 61c0118 has saved have no program date time, so a clip omits them for their last 5 minutes. The final runs repeat this upgrade.
+
+## Plan of the final check
+
+This plan was committed before the freeze. Each run is made once, at the frozen commit, with three cores, and is reported whatever its result.
+`ALL` is `--parts --ingress --access --multitrack-ffmpeg FFMPEG_9`, and `LIGHT` is `--viewers 24 --raid-viewers 0`. The other runs have 150 viewers and raids of 400 on nine servers of 20 Mbit/s.
+The first three rows share the host with CI. A run is invalid if the recorder's timers are over 1 s late, or if a fault cannot be injected.
+
+| Seed | Minutes | Load | `--faults` |
+|---|---|---|---|
+| 7001 | 5 | `ALL LIGHT` | `wipe-etcd,roll-back-etcd,wipe-etcd-in-restart,roll-back-etcd-in-restart` |
+| 7002 | 5 | `ALL LIGHT` | `wipe-holders,roll-back,restart-cluster-and-wipe` |
+| Upgrade | | 3 regions of 3 servers with SIGTERM; 3 servers with SIGKILL; 2 servers with SIGTERM | Then `blackbox contract` |
+| 7011 | 6 | `ALL` | `kill-owner,kill-backup,kill-replica,pause-owner,pause-backup,pause-replica,pause-ingress` |
+| 7012 | 6 | `ALL` | `partition-owner,partition-backup,partition-replica,partition-holders,partition-region,partition-link` |
+| 7013 | 6 | `ALL` | `wipe-etcd,roll-back-etcd,restart-cluster,roll-back,wipe-after-save` |
+| 7014 | 6 | `--adversaries slow,very-slow,visiting,pausing,stalled,lying` | `kill-owner,pause-owner,kill-replica,pause-replica,partition-owner,partition-region,takedown` |
+| 7021 | 5 | `ALL` | `kill-holders,pause-holders,pause-and-kill,lose-holders,kill-etcd-and-owner` |
+| 7022 | 5 | `ALL` | `drain,terminate,kill-etcd,pause-etcd,kill-directories,pause-directories,takedown` |
+| 7023 | 5 | `--access` | `wipe-holders,lose-holders-in-save,partition-holders,partition-link` |
+| 7024 | 5 | `ALL` | `rolling-restart` |
