@@ -139,7 +139,9 @@ func (s *Service) checkNotTakenDown(stream, numberText string) error {
 // a viewer that resumes still needs the last segment and the 410, and one that rewinds the window.
 // after is the last segment of a viewer with a token, or 0.
 func (s *Service) checkRoutable(ctx context.Context, stream string, acceptsEnded bool, after uint64) error {
-	isRoutable := func(location *cluster.StreamLocation) bool { return location != nil && (!location.IsOffline() || acceptsEnded) }
+	isRoutable := func(location *cluster.StreamLocation) bool {
+		return location != nil && (!location.IsOffline() || acceptsEnded)
+	}
 	if isRoutable(s.findLocation(stream)) {
 		return nil
 	}
