@@ -83,8 +83,7 @@ func selectPublisherTransport(transport http.RoundTripper) http.RoundTripper {
 		dial := rotating.rotation.dial
 		rotating.rotation.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := dial(ctx, network, address)
-			congestion.SetAlgorithmIfDistant(connection, congestion.DefaultAlgorithm)
-			return connection, err
+			return congestion.GuardConnection(connection, congestion.DefaultAlgorithm), err
 		}
 	}
 	return selected

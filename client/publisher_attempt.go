@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -93,8 +92,12 @@ func (a *uploadAttempt) abortExchange() {
 
 func (a *uploadAttempt) recordConnection(info httptrace.GotConnInfo) {
 	connection := info.Conn
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
+	for {
+		wrapper, isWrapper := connection.(interface{ NetConn() net.Conn })
+		if !isWrapper {
+			break
+		}
+		connection = wrapper.NetConn()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -27,20 +27,32 @@ func SetAlgorithm(socket syscall.Conn, algorithm string) error {
 
 // SetAlgorithmIfDistant is SetAlgorithm for a TCP connection whose round trip is at least minLongRoundTrip.
 // Any other connection keeps its algorithm, as does one for which the kernel refuses this one.
-func SetAlgorithmIfDistant(connection net.Conn, algorithm string) {
+// It returns a guard if the connection now has BBR, and otherwise nil.
+func SetAlgorithmIfDistant(connection net.Conn, algorithm string) (guard *EstimateGuard) {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket || algorithm == "" {
-		return
+		return nil
 	}
-	var isDistant bool
-	if rawSocket, err := socket.SyscallConn(); err == nil {
-		_ = rawSocket.Control(func(descriptor uintptr) { // The caller's next write reports a closed connection.
-			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			isDistant = err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minLongRoundTrip
-		})
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return nil
 	}
-	if isDistant {
-		_ = SetAlgorithm(socket, algorithm)
+	_ = rawSocket.Control(func(descriptor uintptr) { // The caller's next write reports a closed connection.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isDistant := err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minLongRoundTrip
+		if isDistant && setSocketOption(int(descriptor), algorithm) == nil && algorithm == DefaultAlgorithm {
+			guard = &EstimateGuard{socket: rawSocket}
+		}
+	})
+	return guard
+}
+
+func (g *EstimateGuard) restartIfCollapsed(descriptor uintptr) {
+	info, err := unix.GetsockoptTCPCCBBRInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+	if err == nil && g.observeEstimate(uint64(info.Bw_hi)<<32|uint64(info.Bw_lo)) {
+		// The kernel ignores a change to the current algorithm. Every kernel has Reno, and allows it.
+		_ = setSocketOption(int(descriptor), "reno")
+		_ = setSocketOption(int(descriptor), DefaultAlgorithm)
 	}
 }
 

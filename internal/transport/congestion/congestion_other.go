@@ -11,7 +11,9 @@ import (
 func SetAlgorithm(syscall.Conn, string) error { return nil }
 
 // SetAlgorithmIfDistant does nothing, as SetAlgorithm does.
-func SetAlgorithmIfDistant(net.Conn, string) {}
+func SetAlgorithmIfDistant(net.Conn, string) *EstimateGuard { return nil }
+
+func (*EstimateGuard) restartIfCollapsed(uintptr) {}
 
 // CheckAlgorithm returns nil, as SetAlgorithm does.
 func CheckAlgorithm(string) error { return nil }

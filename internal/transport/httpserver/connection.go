@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
+
+	"bitlark.example/bitlark/internal/transport/congestion"
 )
 
 // connection is the plaintext side of an accepted socket.
@@ -19,6 +21,8 @@ type connection struct {
 	server     *server
 	socket     net.Conn
 	acceptedAt time.Time
+	// estimateGuard is nil unless the socket has BBR.
+	estimateGuard *congestion.EstimateGuard
 	// ctx ends with the connection, and if the poller has it, when the peer disconnects.
 	ctx         context.Context
 	cancel      context.CancelFunc

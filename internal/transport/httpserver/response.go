@@ -158,6 +158,7 @@ func (r *response) Write(data []byte) (int, error) {
 	if r.buffers.body.Len()+len(data) <= maxBufferedBodyBytes {
 		return r.buffers.body.Write(data)
 	}
+	r.connection.estimateGuard.PrepareWrite(len(data))
 	if err := r.flushBuffers(data, false); err != nil {
 		return 0, err
 	}
@@ -174,6 +175,7 @@ func (r *response) ReadFrom(source io.Reader) (size int64, err error) {
 	if err := r.reserveLength(shared.Len()); err != nil {
 		return 0, err
 	}
+	r.connection.estimateGuard.PrepareWrite(shared.Len())
 	if r.flushBuffers(nil, true) == nil {
 		size, r.err = r.connection.ReadFrom(shared)
 	}

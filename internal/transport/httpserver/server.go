@@ -124,8 +124,8 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) e
 			socket.Close()
 			continue
 		}
-		congestion.SetAlgorithmIfDistant(socket, s.CongestionControl)
 		accepted := s.newConnection(socket)
+		accepted.estimateGuard = congestion.SetAlgorithmIfDistant(socket, s.CongestionControl)
 		if evicted := s.Connections.addConnection(accepted); evicted != nil {
 			evicted.abortConnection()
 			s.warningLog.Do(func() {

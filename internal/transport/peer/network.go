@@ -76,7 +76,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 	if err != nil {
 		return nil, fmt.Errorf("dial node %q: %w", to, err)
 	}
-	congestion.SetAlgorithmIfDistant(connection, n.options.CongestionControl)
+	connection = congestion.GuardConnection(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
@@ -134,7 +134,7 @@ func (n *Network) Run(ctx context.Context) error {
 func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	congestion.SetAlgorithmIfDistant(connection, n.options.CongestionControl)
+	connection = congestion.GuardConnection(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
