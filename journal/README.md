@@ -16,6 +16,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [background-joins](background-joins.md): The tails of background joins and HLS joins
 - [backlog-after-faults](backlog-after-faults.md): A backlog after a fault
 - [baseline](baseline.md): Baseline
+- [bbr-estimate-collapse](bbr-estimate-collapse.md): Saves that stall on a path with little loss
 - [browsing-and-usage](browsing-and-usage.md): A ranking refreshed while in use, and usage kept by each server
 - [burst-pacing](burst-pacing.md): Leaving room for copies during a live burst
 - [busy-streams](busy-streams.md): When a stream is busy
