@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,7 +20,7 @@ const kernelInitialWindow = 10
 type peerRaidCommand struct {
 	peerraid.Options `embed:""`
 
-	Bitlark        string          `help:"The bitlark binary." default:"bitlark"`
+	Bitlark        string          `help:"The bitlark binary. An empty value omits Bitlark." default:"bitlark"`
 	BalanceFactors []int           `help:"Values of HAProxy's hash-balance-factor. An empty list omits the peer." default:"110,150"`
 	CacheLock      bool            `help:"Let nginx coalesce concurrent misses." default:"true" negatable:""`
 	MaxPollDelay   []time.Duration `help:"Each of HAProxy's viewers asks for new segments a random part of this time late. One run for each value." default:"2s"`
@@ -27,12 +28,22 @@ type peerRaidCommand struct {
 }
 
 func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	for _, program := range []string{c.Bitlark, "haproxy", "nginx"} {
+	var programs, names []string
+	var stacks []peerraid.Stack
+	if c.Bitlark != "" {
+		programs, names, stacks = []string{c.Bitlark}, []string{"Bitlark"}, []peerraid.Stack{&peerraid.Bitlark{Executable: c.Bitlark}}
+	}
+	if len(c.BalanceFactors) > 0 {
+		programs = append(programs, "haproxy", "nginx")
+	}
+	if len(programs) == 0 {
+		return errors.New("bitlark and balance-factors are empty, expected at least one stack")
+	}
+	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			return err
 		}
 	}
-	names, stacks := []string{"Bitlark"}, []peerraid.Stack{&peerraid.Bitlark{Executable: c.Bitlark}}
 	// Without TCP flags, the peer has what Linux and its packages set.
 	peerOptions := c.Options
 	peerOptions.CongestionControl = cmp.Or(c.CongestionControl, "cubic")
@@ -66,7 +77,7 @@ func (c peerRaidCommand) Run(ctx context.Context, parsed *kong.Context) error {
 				return err
 			}
 			options := peerOptions
-			if index == 0 {
+			if _, isBitlark := stack.(*peerraid.Bitlark); isBitlark {
 				options = c.Options
 			}
 			result, err := peerraid.RunRaid(ctx, options, stack, seed, directory)
