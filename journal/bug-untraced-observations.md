@@ -164,3 +164,15 @@ All 146 cases of the bugs that were known at 074a7c2 pass at 8c6f5ed, and the te
 
 By reading only: `followRendition` serves the slot's rendition, under its right name, if the server cannot acquire the requested one in time. A viewer's slot has the default after a broadcast that lacked its name,
 and a dead server can delay the new copy. The alternative is 503, so the behavior stays, and the manual now states it. It was not reproduced. The stops of hls.js and of the rewound page remain untraced.
+
+## HLS players after a partition
+
+One invalid run of [`partition-region`](raids-in-a-partition.md#the-partition-workloads-uncut) on a full fleet had five drops and one playlist that went back. Only the clients' last exchanges were kept, and no earlier commit was run at this load.
+
+| Time | Observation | Suspicion |
+|---|---|---|
+| 2.6 s after the partition ended | A player that returns to its first server for each reload had number 54 from another region. The first server then answered itself, with a playlist that ended at 53 | It had missed the notice that the slot had moved, and its replica had a valid proof but lacked the newest segment |
+| 12 s after it | A blocking reload went from its server to another and back, and the player's 3 s ended | A planned move and an outdated forward crossed |
+| 3 s into it | A reload outside the partition had no answer in 3 s | The host lacked CPU time, as the load generator did |
+
+A candidate for the first: after a server has redirected a player as stale, its next playlist for that slot needs the answer to a query for the newest number.

@@ -68,3 +68,14 @@ The p99 was 4,752, and its tail again the hint of 1 to 4 s. That hint spreads vi
 - A cut-off region's viewers reconnect within 0.5 s, as a killed one's do, instead of within 1.75 s.
 - A server that survives all of its peers and directory nodes takes itself for cut off. It redirects to dead servers until their leases expire in its roster, where it refused before. The Go viewer returns with `hops=3`.
 - A join that starts a replica at the server in the first 1.3 s of the cut still waits 1.5 s for it.
+
+## The partition workloads, uncut
+
+One run each at scale 0.004 with `--hls-share 0.1`, on 6 cores of a busy machine, before the shorter hint. That scale has five servers for 10,400 viewers and a raid, so a fault takes a fifth or two fifths of the fleet and the rest fills up.
+
+| Workload | Violations | Raid join p99 in each partition, s | Refused joins |
+|---|---|---|---|
+| `partition-server` | 0 | The owner: 1.3, 0.9, 1.3. A source: **6.1**, 3.3, 2.3 | None with the owner; 57 later, when the busiest server was 92% full |
+| `partition-region`; **invalid**, with a load generator 1.2 s late | **6** | 1.6, **26**, 3.3 | 658 in the second, in which three servers were up to 91% full |
+
+The slow joins coincide with the refusals for capacity, and were not traced. All three sampled violations are of HLS players, and are [open](bug-untraced-observations.md#hls-players-after-a-partition).
