@@ -19,17 +19,31 @@ Two profiles at scale 0.005, with `--segment-bytes 300 --coalesce-responses`, ha
 **Wrong guesses:** `usage.Meter.addUsage` has 0.4% of the profile, including `Session.recordVideo`, and `Hub.updateStreamReplicas` no sample. `Hub.measureRendition` has none without renditions; it now skips the validation of an unchanged list.
 The lab's sockets use Reno, so BBR costs nothing there.
 
-Server µs for a delivery on six cores of a shared Zen 5, whose speed drifts by a fifth. The changes were not measured apart, and these builds had a ballast of 32 MB instead of the third row's minimum.
+Server µs for a delivery on six cores of a shared Zen 5, whose speed drifts by a fifth. The changes were not measured apart, and all but the last builds had a ballast of 32 MB instead of the third row's minimum.
 
 | Runs | New | Beside |
 |---|---|---|
 | Alternating, seeds 1 and 2 | 177, 178 | `7eda48ec`: 203, 193 |
 | Alternating, seeds 11 and 12, each under its own lab | 200, 193 | `61c0118`: 158, 166 |
 | At the same time on the same cores, scale 0.003, with profiles | 174 | `61c0118`: 165 |
+| The same without profiles, and with the minimum; seeds 22 and 23 | 184, 180 | `61c0118`: 174, 168 |
 
-So the changes save about a tenth, and a server is **still above `61c0118`**, by 5% in the fairest run. In the second row the load workers differed as much, at 108 against 86 and 93, and the new lab had one more of them.
+So the changes save about a tenth, and a server is **still above `61c0118`**, by 5 to 7% in the simultaneous runs. In the second row the load workers differed as much, at 108 against 86 and 93, and the new lab had one more of them.
 
-The ballast raised the measured memory for a TLS viewer from 29 to 33 KiB, because only the larger run used all of it. The minimum adds nothing to a heap above 64 MB. It does add to the smaller run, so that slope now understates the cost: compare the peaks at 7,500 viewers too.
+## Memory
+
+Peak MiB of `tls-small-1500-1` and `tls-small-7500-1`, as the median and range of three runs unless there is one.
+
+| Build | 1,500 viewers | 7,500 | KiB for a viewer; target 30 |
+|---|---|---|---|
+| `7eda48ec`, three series | 90; 89 (87-90) | 261; 285 (280-295); 284 (255-288) | 29, 33, 33 |
+| With the ballast | 100 | 295 | 33 |
+| With the minimum instead | 98 | 310 (302-315) | 36 |
+| **Also no early collection if the process has one core** | 98 (98-101) | 302 (302-302) | **35: missed** |
+| Also a `GOGC` of at most 60; not kept | | 297 (291-297) | |
+
+I blamed the ballast after the first pair of runs, which was wrong: the peak is as high without it. The last row gained 2%, and its core was a tenth busier.
+The peak seems to be set by the burst of joins, in which one trace had 20 MB of stacks. These builds also have other changes since `7eda48ec`, so the cause of the 18 MiB is not established.
 
 ## Messages between nodes
 

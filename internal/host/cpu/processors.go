@@ -40,7 +40,10 @@ func (q *Queue) RequestProcessors() { notify.SendSignal(q.delayed) }
 // A garbage collection on one processor would delay every request for up to 100 ms (journal/remaining-join-targets.md),
 // so a process on one processor takes all, collects at once, and returns to one.
 func (q *Queue) ScaleProcessors(ctx context.Context) error {
-	q.scaleProcessors(ctx, ReadUsedTime, newCollectionForecast().isCollectionNear, runtime.GC, setProcessors)
+	forecast := newCollectionForecast()
+	// Without a second processor, an early collection gains nothing.
+	isCollectionNear := func() bool { return processorLimit > 1 && forecast.isCollectionNear() }
+	q.scaleProcessors(ctx, ReadUsedTime, isCollectionNear, runtime.GC, setProcessors)
 	return nil
 }
 
