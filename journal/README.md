@@ -46,6 +46,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [failover-of-shaka-and-videojs](failover-of-shaka-and-videojs.md): Failover of Shaka Player and video.js
 - [failure-domains](failure-domains.md): Quorums count failure domains
 - [failure-traces](failure-traces.md): What the remaining failures at peak were
+- [fault-runs-with-parts](fault-runs-with-parts.md): The fault workloads with parts
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL

@@ -75,3 +75,11 @@ At a443d74, with 14 cases at a time on 24 cores, all but four pass.
 | **`least_conn` in the sample** | Three runs lost nothing, and their slowest saves took 108 to 599 ms |
 
 A proxy that keeps choosing a paused node remains a known issue. A name with several addresses is not affected, by reading, because the publisher keeps the connection that answered.
+
+## F211 and F406 are errors of their scripts
+
+**F406** timed out in 5 of 6 runs. TCP's retransmission after the outage of 0.54 s arrives 0.92 s after that outage begins, which is when the client's timeout of 2.9 s ends.
+With a timeout of 6 s, the bound of freshness, 6 of 6 runs pass. The verdict on `slow-link` is unchanged.
+
+**F211** counted 2 slots in 4 of 12 runs. The viewer is alone on a server that is no holder, so within about a second a planned move reserves a slot at a holder, and the gauge includes it.
+In the failing run whose log survived, the older slot had ended and redirected, and the second slot had one admission of the kind `moved`. The script now subtracts those admissions.
