@@ -123,3 +123,12 @@ admitted viewers of other regions timed out. At scale 0.1 the lost region has 17
 
 One machine cannot drop a disk's unsynced writes, and its partitions and delays are emulated. Do the promises hold for 1.5 MB segments, parts and renditions on separate machines, through power failures and with packet loss?
 Nine hosts of 2 cores form three regions, 60 to 100 ms apart, and a tenth runs `blackbox record --parts --bitrate-bps 6000000 --seed 4301` at 20 ms. Every path loses 0.1% of its packets.
+
+At 9424fe2, 400 s had seven power failures (of one host, a silent host, an etcd member's host, two regions in turn, and twice of all nine) and a region's partition.
+None of 3,170 fetches and 2,016 fetches of parts failed, and no number had two contents. But 50 time bounds were violated: 45 saves of parts, two of segments, and three responses.
+They led to [two changes of the transport](bbr-estimate-collapse.md).
+
+## Full scale
+
+A tenth of the scale is clean with polling, and one machine cannot show whether 1,200 servers and 3 million viewers are. `full-scale-host-lost` and then `peak-region-lost` run at scale 1, with polling and the filter, on the most cores that
+one cluster may have: 308 hosts of 6 cores, 42 of 4 for the directory nodes, and 5 of 6 for etcd. Parts then run on the same hosts. Run C predicts violations in the loss of the region, from the hosts' packet rate.
