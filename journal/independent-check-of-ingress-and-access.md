@@ -26,7 +26,7 @@ Each new check has a unit test with a violating history. A mutant of the product
 
 ## Findings before the freeze
 
-Ten exploratory runs had the seeds 501 to 509 and 511. Directed scripts tried pairs of features.
+Thirteen exploratory runs had the seeds 501 to 509 and 511 to 514. Directed scripts tried pairs of features.
 
 | Finding | How | State |
 |---|---|---|
