@@ -175,4 +175,5 @@ One invalid run of [`partition-region`](raids-in-a-partition.md#the-partition-wo
 | 12 s after it | A blocking reload went from its server to another and back, and the player's 3 s ended | A planned move and an outdated forward crossed |
 | 3 s into it | A reload outside the partition had no answer in 3 s | The host lacked CPU time, as the load generator did |
 
-A candidate for the first: after a server has redirected a player as stale, its next playlist for that slot needs the answer to a query for the newest number.
+`TestPlayerThatReturnsAfterAPartitionGetsNoOlderPlaylist` reproduced the first as suspected. After a server has redirected a player as stale, its next response for that slot now needs the answer to a query
+for the newest number. The workload was not repeated, and the two kinds of drop are open.

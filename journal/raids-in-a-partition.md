@@ -78,4 +78,4 @@ One run each at scale 0.004 with `--hls-share 0.1`, on 6 cores of a busy machine
 | `partition-server` | 0 | The owner: 1.3, 0.9, 1.3. A source: **6.1**, 3.3, 2.3 | None with the owner; 57 later, when the busiest server was 92% full |
 | `partition-region`; **invalid**, with a load generator 1.2 s late | **6** | 1.6, **26**, 3.3 | 658 in the second, in which three servers were up to 91% full |
 
-The slow joins coincide with the refusals for capacity, and were not traced. All three sampled violations are of HLS players, and are [open](bug-untraced-observations.md#hls-players-after-a-partition).
+The slow joins coincide with the refusals for capacity, and were not traced. All three sampled violations are of HLS players, and one is [fixed](bug-untraced-observations.md#hls-players-after-a-partition).

@@ -1,8 +1,10 @@
 package delivery
 
 import (
+	"errors"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"sync"
@@ -13,6 +15,8 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
+	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -156,6 +160,40 @@ func TestJoinThatIsRefusedDuringATakeoverReturnsSoon(t *testing.T) {
 		time.Sleep(timeouts.MaxProofAge)
 		if actual := f.expectStatus(formatJoinURL("a"), http.StatusServiceUnavailable).Header().Get("Retry-After"); actual != "1" {
 			t.Errorf("Retry-After = %s, expected 1", actual)
+		}
+	})
+}
+
+// Some players return to their first server for each reload, and a partition loses the notice that their slot has moved.
+func TestPlayerThatReturnsAfterAPartitionGetsNoOlderPlaylist(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		server := f.servers["a"]
+		_, signed := f.requestAsPlayer("")
+		reload := func() (*replica.Snapshot, error) {
+			request := SessionRequest{Stream: testStream, Token: signed, Policy: playerPolicy}
+			session, err := server.OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer session.Close()
+			return session.WaitUntilCurrent(t.Context())
+		}
+		server.isPartitioned.Store(true)
+		f.setRouteTarget("b")
+		time.Sleep(timeouts.MaxProofAge)
+		if _, err := reload(); !errors.As(err, new(*Redirect)) {
+			t.Fatalf("error of the reload = %v, expected a redirect", err)
+		}
+		provenAt := time.Now()
+		time.Sleep(time.Second)
+		f.saveSegment(testStream, testBitrateBps)
+		broadcast := f.streams[testStream]
+		server.options.Hub.PublishProof(broadcast.location, segment.Proof{NewestNumber: 1, ValidAt: provenAt})
+		defer time.AfterFunc(100*time.Millisecond, func() { server.options.Hub.PublishSegment(broadcast.location, broadcast.segments[1]) }).Stop()
+		if snapshot, err := reload(); err != nil {
+			t.Error(err)
+		} else if actual := snapshot.GetNewest().Number; actual != 2 {
+			t.Errorf("newest number = %d, expected 2, which server b has listed", actual)
 		}
 	})
 }

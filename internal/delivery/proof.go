@@ -30,6 +30,9 @@ func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, erro
 				continue
 			}
 		}
+		if err == nil {
+			s.slot.mayBeAhead.Store(false)
+		}
 		return proven.Snapshot, s.redirectOrRefuse(ctx, err)
 	}
 }
@@ -92,6 +95,8 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 // the future needs evidence from after its arrival, because the clocks may have paused too.
 func (s *Session) getRequiredTime(isFirstBody bool) time.Time {
 	switch {
+	case s.Policy.NamesContent && !s.isReservation && s.slot.mayBeAhead.Load(): // Its playlist must not end before another server's.
+		return s.receivedAt
 	case s.Policy.NamesContent || s.isReservation:
 	case s.isResume() && s.service.options.Signer.IsFromFuture(s.claims, s.receivedAt):
 		return s.receivedAt

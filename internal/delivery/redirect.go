@@ -160,6 +160,9 @@ func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
 	s.service.metrics.redirects.WithLabelValues(reason).Inc()
 	redirect := &Redirect{Target: target, Token: s.Token, Hops: s.Hops + 1, Reason: reason}
 	redirect.FollowsStale = s.FollowsStale || reason == api.RedirectReasonStale
+	if s.slot != nil && reason == api.RedirectReasonStale {
+		s.slot.mayBeAhead.Store(true)
+	}
 	if s.hasSlot { // The token of a slot in use may have expired. It keeps its stream, so that the target sees a switch too.
 		claims := s.claims
 		claims.Server = s.service.options.Self.ID

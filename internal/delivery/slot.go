@@ -23,6 +23,8 @@ type slot struct {
 
 	// standbyPlan has determined the standby servers that the viewer knows.
 	standbyPlan atomic.Pointer[standbyPlan]
+	// mayBeAhead is true from a redirect by a stale replica until the viewer is served here again.
+	mayBeAhead atomic.Bool
 
 	// Guarded by slotTable.mu.
 	pendingSwitch pendingSwitch
