@@ -40,6 +40,16 @@ They now also pay for every replica that keeps a region within `SpareReplicasPer
 
 The new rule's own gain is 8 at p99, 58 at p95, and 54 at the raid's p99.9. It does not apply to HLS players, which [cannot be moved cheaply](hosting-rule.md#serve-first-move-afterwards).
 
+Measured on a later main with both changes and new seeds, 702 to 706. No run has a violation, a refusal, a skip or a reversal.
+
+| Workload | Raid p99; p99.9 | Background p99 | In the raid; outside |
+|---|---|---|---|
+| `raid-click`, uncut | 216; 225 | 279 | 279; 279 |
+| `holdout/several-raids`, cut to 38 s | 278; 391 | **305** | 301; 316 |
+| `raid-chain`, cut to 35 s | 293; 345 | 278 | 280; 276 |
+
+The slowest 1% of those two raids wait 112 and 119 for their headers.
+
 Simulated with seed 77, with `spare_replicas_per_viewer` 0 and then 0.1. No run has a violation, a dropped viewer or a reversal.
 
 | Workload, scale | Redirects for each background join | Copy bytes | Moves |
@@ -76,9 +86,9 @@ Neither was kept: the differences are within those between seeds.
 
 ## Exact joins
 
-**The target of 350 is the floor, and is missed.** An exact join needs the word of both holders, from after its request. Among these three regions the farther holder is always 143.3 away for the viewers of Ashburn or Tokyo,
+**The target of 350 is the floor, and is missed.** An exact join needs the word of both holders, from after its request. Among these three regions the farther holder is always 143.3 away for the viewers of at least one,
 so their floor is 206.8 + 143.3. The simulator, which has no CPU time and no jitter, has a p99 of 350. Real processes have 380 before and 394 after these changes, with other seeds: a p95 of 362,
-and then joins that wait for a segment which the answer has named. The background's p99 fell from 513 to 450.
+and then probably joins that wait for a segment which the answer has named. The background's p99 fell from 513 to 450.
 
 A lease would reach about 220, but is not safe here. The owner could acknowledge without a silent replica only once that replica's clock is assumed to have passed the lease,
 and a virtual machine that pauses with its clocks would then give a wrong answer. Without that assumption every save waits for every replica. A join with `max_stale` is the form of that trade which the client chooses.
@@ -97,6 +107,9 @@ The open idea was that a full entry server sends the first segment for a slot th
 | Both | 398, 330, 301 | 759, 802, 427 |
 
 Even the upper bound gains only 12 to 22, and would lend new viewers the reserve of displaced ones. The limit of unsent bytes delays later segments. Neither was built.
+
+**The target is missed on a quiet machine,** where the peer's tail is much shorter. With 16 cores for each stack, about 1% late packets and seeds 61, 63 and 65, Bitlark has 313, 316 and 307, and the peer 256, 246 and 252.
+The p90 is already 254 against 230, and the median is equal. So full entry servers, which affect about 1%, are not the main cause. First copies and saves on the same 400 Mbit/s links are the suspects, and are not traced.
 
 ## Chains and cold raids
 
