@@ -25,6 +25,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [clips-and-recordings](clips-and-recordings.md): Clips and recordings read the window, not a replica
 - [cluster-privacy](cluster-privacy.md): Privacy belongs to the cluster
 - [congestion-control](congestion-control.md): Congestion control
+- [core-review](core-review.md): The core beside etcd's raft and mediamtx
 - [corrected-promises](corrected-promises.md): Checking the corrected promises
 - [cpu-admission](cpu-admission.md): CPU admission without memory
 - [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage
