@@ -37,6 +37,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [displaced-priority](displaced-priority.md): Displaced viewers outrank new ones on a full fleet
 - [duplicates-and-a-single-voter](duplicates-and-a-single-voter.md): Duplicates of both holders wait for a single voter
 - [duplicates-of-both-holders](duplicates-of-both-holders.md): Two restarts are no proof
+- [earlier-figures](earlier-figures.md): Earlier figures, from many commits
 - [egress-scheduler](egress-scheduler.md): Egress scheduler
 - [etcd-access](etcd-access.md): How nodes use etcd
 - [etcd-restore](etcd-restore.md): Restoring etcd without reusing a number

@@ -74,7 +74,7 @@ With BBR alone the p99 was about 500 ms. Traces of 600 joins had three causes:
 - The same in the client's handshake, which no server can change. It hits about 1% of joins.
 - BBR leaves its start at 30 to 45 Mbit/s, because losses and the client's small receive window hide the link's rate for three rounds. Restarting BBR in mid-body might help; I did not try it.
 
-`peer-raid --leave-after-join` as in [performance](../docs/performance.md#real-tcp), 700 joins in each of three runs, Zen 3, under 1% of late packets:
+`peer-raid --leave-after-join` as in [performance](earlier-figures.md#real-tcp), 700 joins in each of three runs, Zen 3, under 1% of late packets:
 
 | Variant | Join p99 |
 |---|---|

@@ -4,7 +4,7 @@
 
 Large runs collapsed once their hosts were saturated. At 1924d69 a delivery of a small segment cost a server 302 µs, where a minimal
 `net/http` long poll cost 131 and bare writes 43. Without pacing it cost 191, so the scheduler's wake-ups alone took 111.
-The goals are half the CPU time, and 30 KiB for a TLS viewer. The changes here reach the first only together with [fewer threads](background-cost.md#threads-not-work). [Performance](../docs/performance.md#one-node) has the current figures.
+The goals are half the CPU time, and 30 KiB for a TLS viewer. The changes here reach the first only together with [fewer threads](background-cost.md#threads-not-work). [Performance](earlier-figures.md#one-node) has the current figures.
 
 All figures are measured on virtual machines. Their speeds differ by a factor of two or more, and one machine's cost of a packet changed by a factor of three within ten minutes.
 Compare figures only within a column.

@@ -1,7 +1,7 @@
 # What the remaining failures at peak were
 
 Each was reproduced with `bitlark-lab run --record-history`, and traced in the clients' exchanges. Runs are on a busy 32-core EPYC virtual machine, and each figure is **one run** unless it lists several.
-Times are in seconds. [Performance](../docs/performance.md#faults) has the final figures.
+Times are in seconds. [Performance](earlier-figures.md#faults) has the final figures.
 
 ## Dropped viewers in a partition
 
@@ -155,7 +155,7 @@ Large repairs are now [paced](../docs/design/capacity.md#repair-time) to 30 to 4
 ### Owner failover
 
 The longest of three failovers in each run, on 2 cores, from the fault to the next acknowledgement: 1.33, 0.62 and 0.52 s for a killed owner, and
-1.63, 1.63 and 1.53 s for a paused one. The target is 3 s. [Faults](../docs/performance.md#faults) has it under load and with regional delays.
+1.63, 1.63 and 1.53 s for a paused one. The target is 3 s. [Faults](earlier-figures.md#faults) has it under load and with regional delays.
 
 While etcd was paused for 15 s, a server's sockets rose by 7%, from 126, and a directory node's did not rise. The target is under 20%. No viewer retried, and no promise was violated.
 That is one run on 6 cores, of 70 servers in 14 regions with 280 streams and 840 viewers:

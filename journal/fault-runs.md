@@ -78,7 +78,7 @@ After a failover, some replicas got their next segment 1.7 s after its save, and
 
 ## Runs
 
-[Performance](../docs/performance.md#faults) has the runs of `dcd598f`. Its random schedules had no violation. Times are in seconds:
+[Performance](earlier-figures.md#faults) has the runs of `dcd598f`. Its random schedules had no violation. Times are in seconds:
 
 | Seed | 21 | 22 | 23 | 24 | 25 | 26 | 27 | 28 | 29 |
 |---|---|---|---|---|---|---|---|---|---|

@@ -343,7 +343,7 @@ Only `api/wait-exceeded` concerned the Go client. On 47d0ca9 the checks applied 
 
 ### The round on c9a83a2
 
-A second model repeated the unchanged check; [the performance page](../docs/performance.md#independent-check) has its figures. It rebuilt the fault plan for separate
+A second model repeated the unchanged check; [the performance page](earlier-figures.md#independent-check) has its figures. It rebuilt the fault plan for separate
 machines from the previous round's times. Seed 604 had a raid for 38 of the 60 s between its wipes, as before, and lost nothing. Seeds 702 and 703 had overlaps of
 27 to 51 s in four pairs of wipes, with no violation there. One run without a loss does not prove the fix.
 
@@ -437,7 +437,7 @@ The missed targets were `stock-resume-late` 142 times (139 on separate machines)
 ### The rounds after two more fixes
 
 eadee0e fixes finding 50. It ran on separate machines only: seed 1304 had no violation in 162,452 exchanges, and `blackbox contract` failed one comparison (51).
-07b4810 changes the pacing of uploads after a backlog. [The performance page](../docs/performance.md#independent-check) has the totals of its round.
+07b4810 changes the pacing of uploads after a backlog. [The performance page](earlier-figures.md#independent-check) has the totals of its round.
 
 | Seeds | Test bed | Options | Failed |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 The workers took a third of a lab run's CPU, which limits the scale that a machine can run. The goal was half of 1924d69's cost for
-each viewer. The cost fell by a quarter in the first round, by 46% after the second, and by 59% after the third ([final runs](../docs/performance.md#one-node)).
+each viewer. The cost fell by a quarter in the first round, by 46% after the second, and by 59% after the third ([final runs](earlier-figures.md#one-node)).
 
 ## Roofline
 

@@ -6,7 +6,7 @@ At 7d0e157, a restart of all nodes on two cores that they had kept 80 to 90% bus
 
 Figures are measured with `scripts/run-on-few-cores.sh` and `restart-all`, cut to 56 s, at scales 0.0035 to 0.005, and are **one run each** unless several are listed.
 Other work changed the machine's speed by up to a factor of two, and the load generator was late in every restart. So the changes were not measured one by one.
-[docs/performance.md](../docs/performance.md#overload-of-cpu-or-packets) has the result. A temporary wrapper of the transport logged each exchange of every 11th viewer.
+[docs/performance.md](earlier-figures.md#overload-of-cpu-or-packets) has the result. A temporary wrapper of the transport logged each exchange of every 11th viewer.
 
 | Finding | Evidence | Change |
 |---|---|---|

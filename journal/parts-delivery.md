@@ -48,7 +48,7 @@ part is retried. The others have one attempt, and are repeated when the oldest h
 
 ## Figures
 
-[Performance](../docs/performance.md#parts) has the final ones. All three targets are missed.
+[Performance](earlier-figures.md#parts) has the final ones. All three targets are missed.
 
 | Run | Result |
 |---|---|

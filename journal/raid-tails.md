@@ -59,7 +59,7 @@ precedes the new route on one link, and a cycle ends a subscription; that was re
 
 ## The tail after the CPU savings
 
-Mean ms at `dcd598f`, seed 1, in the runs of [Performance](../docs/performance.md#measured).
+Mean ms at `dcd598f`, seed 1, in the runs of [Performance](earlier-figures.md#measured).
 
 | Run | Joins | Wait | Connect | Handshake | Redirect | Playlists | Headers | Body |
 |---|---|---|---|---|---|---|---|---|
@@ -84,7 +84,7 @@ at `16b8233`, and the nine slower hosts 328 to 406.
 
 ## What each change gained, at dcd598f
 
-Raid join p99 at scale 0.02 on one 32-core host, in ms. `f3c8bc6` is the product of `1924d69` under a lab with TLS, run with `--entry directories --initial-window 10` in alternation with the [current rows](../docs/performance.md#measured).
+Raid join p99 at scale 0.02 on one 32-core host, in ms. `f3c8bc6` is the product of `1924d69` under a lab with TLS, run with `--entry directories --initial-window 10` in alternation with the [current rows](earlier-figures.md#measured).
 It keeps 20 cores busy instead of 11, and its seed 1 lost CPU time to other tenants.
 
 | `raid` | `raid-click` | `raid-regional` | `raid-regional-click` |

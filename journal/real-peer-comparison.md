@@ -145,7 +145,7 @@ Half of its p99 is below the 225 ms of an idle join, so no server can meet the t
 ## With BBR
 
 Measured at `ef82525e` on 8 cores for each run, with seeds 21 to 23 and three raids, and 1.4 to 3.3% of late packets. The viewers of both stacks hedge their dials.
-[Performance](../docs/performance.md#real-tcp) has the table. With BBR and a window of 64 for both, Bitlark's p99 without loss is 287 to 313 ms, and the peer's 257 to 280. So **the peer still joins faster**.
+[Performance](earlier-figures.md#real-tcp) has the table. With BBR and a window of 64 for both, Bitlark's p99 without loss is 287 to 313 ms, and the peer's 257 to 280. So **the peer still joins faster**.
 With CUBIC and 32 they were 316 to 325 and 267 to 278. Even as packaged, with a median of 255 against 220, the peer has the lower p99: 264 to 275 against 306 to 335.
 
 One traced run at half the size, before the refund below, had 320 joins. Its 18 slowest, from 276 to 352 ms:

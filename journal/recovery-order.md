@@ -6,7 +6,7 @@ With all nodes on two cores that they keep 75 to 80% busy, the loss of a region 
 a repair starved saves and deliveries. Handshakes got only what the CPU probe left, and that was one for each 50 ms while repair and catch-up ran.
 
 Lab runs use `scripts/run-on-few-cores.sh` with the nodes on two cores and the load on four, on a busy 32-core EPYC virtual machine that lost 1 to 5 cores to its hypervisor.
-Each row is **one run**, and runs of one build differ by up to 1 s. [Performance](../docs/performance.md#overload-of-cpu-or-packets) has the final figures.
+Each row is **one run**, and runs of one build differ by up to 1 s. [Performance](earlier-figures.md#overload-of-cpu-or-packets) has the final figures.
 
 ## The floor
 

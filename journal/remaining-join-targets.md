@@ -71,7 +71,7 @@ To win, a full server must serve a first segment for a slot that another has res
 
 ## Hedged dials
 
-The command of [joins with packet loss](../docs/performance.md#real-tcp) at 1%, with 600 joins in 40 s on 6 cores, alternating: a p99 of 402 and 408 with the hedge, and 464 and 478 without.
+The command of [joins with packet loss](earlier-figures.md#real-tcp) at 1%, with 600 joins in 40 s on 6 cores, alternating: a p99 of 402 and 408 with the hedge, and 464 and 478 without.
 The Go viewer's second attempt, after 200, already avoids the kernel's second.
 
 ## One server

@@ -55,7 +55,7 @@ The page then counted its own join as a second stall, and stayed at 2.7 s for th
 ## First frame
 
 The join is one request instead of three, and the first bytes are decoded while the rest arrives. The page starts it and the worker from an inline script. A raid needs no early cancellation, because the
-server ends the held request at the switch. The gains were not measured separately. [Performance](../docs/performance.md#sites-and-browsers) has the result.
+server ends the held request at the switch. The gains were not measured separately. [Performance](earlier-figures.md#sites-and-browsers) has the result.
 The old page, in the same job, took 533 to 546, 508 to 535 and 240 to 251 ms.
 
 ## Renditions
@@ -66,7 +66,7 @@ Measured with `TestMeasureAdaptation`, at 3, then 12, then 3 Mbit/s.
 |---|---|---|
 | If the rate inside bursts allows it | Highest after 5.3 s | Never reached the highest in 90 s: BBR paces bursts at its old estimate |
 | Also a probe after 10 s | After 14.4 s, but each failed probe cost 8 to 12 s in the lowest | After 8.3 s, with 6 s in the lowest for each |
-| **A probe only if bursts exceed the rate at which the link was last full, or after 2 minutes** | | See [performance](../docs/performance.md#latency) |
+| **A probe only if bursts exceed the rate at which the link was last full, or after 2 minutes** | | See [performance](earlier-figures.md#latency) |
 
 A fall needs media that arrives slower than it plays on a busy link. A declared bitrate above the measured rate is not enough, because a still picture would then look like a slow link.
 

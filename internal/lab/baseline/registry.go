@@ -83,7 +83,7 @@ func definePolicy[Settings any](settings Settings, build func(cluster.Member, Se
 	}
 }
 
-// listPolicies gives each baseline the best settings of its sweep in docs/performance.md.
+// listPolicies gives each baseline the best settings of its sweep in journal/hosting-rule.md.
 func listPolicies() map[string]configureFunc {
 	common := commonSettings{Sources: SourcesRegional, DeliveryDelay: time.Second}
 	return map[string]configureFunc{
