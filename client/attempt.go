@@ -51,6 +51,8 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 	started.request.URL, started.request.Host = target, target.Host
 	if delete(started.request.Header, "Prefer"); step.SkipsHold {
 		started.request.Header["Prefer"] = started.preferValue[:]
+	} else if step.MaxWait > 0 && !step.IsPoll {
+		started.request.Header["Prefer"] = []string{api.FormatPreferredWait(step.MaxWait)}
 	}
 	v.idleAttempt, v.round.attempts = nil, append(v.round.attempts, started)
 	return started

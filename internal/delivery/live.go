@@ -6,9 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
@@ -95,7 +93,8 @@ func (p *poll) openPoll(request *http.Request) error {
 	// Without chunks, as over HTTP/1.0, an aborted body would look complete.
 	p.streamed.isRefused = request.Method != http.MethodGet || !request.ProtoAtLeast(1, 1)
 	p.acceptsProcessing = api.AcceptsProcessing(request)
-	p.skipsHold = slices.ContainsFunc(request.Header["Prefer"], func(value string) bool { return strings.Contains(value, api.PreferNoHold) })
+	wait, hasWait := api.ParsePreferredWait(request.Header)
+	p.preferredWait, p.skipsHold = wait, hasWait && wait == 0
 	var joinAddress netip.Addr
 	if p.Token == "" && request.Header[api.HeaderTransfer] == nil {
 		joinAddress = p.service.options.GetClientAddress(request)

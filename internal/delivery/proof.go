@@ -129,13 +129,13 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 }
 
 // getReplicaDeadline returns when the wait for a current replica ends. A viewer whose server has failed may
-// have spent all but timeouts.ResumeAllowance on its timeout, and any new one a part of timeouts.HeaderDeadline
+// have spent all but timeouts.ResumeAllowance on its timeout, unless it says otherwise, and any new one a part of timeouts.HeaderDeadline
 // on its handshake. The replica outlasts its refusal.
 func (s *Session) getReplicaDeadline() time.Time {
 	switch {
 	case s.service.options.IsSaturated():
 	case s.isResume() && s.after > 0 && !s.FollowsStale:
-		return s.receivedAt.Add(timeouts.ResumeAllowance - timeouts.PathAllowance)
+		return s.receivedAt.Add(min(max(s.preferredWait, timeouts.ResumeAllowance-timeouts.PathAllowance), timeouts.HoldTime))
 	case s.kind == placement.ViewerNew:
 		return s.receivedAt.Add(timeouts.HeaderDeadline - timeouts.ResumeAllowance)
 	}

@@ -38,6 +38,8 @@ type Session struct {
 	hasSlot bool
 	// isHead is true for a HEAD request, whose response has no body.
 	isHead bool
+	// preferredWait is how long the client can wait for the response headers, or 0 if it has not said so.
+	preferredWait time.Duration
 	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
 	hasSpentLookupTime bool
 

@@ -67,6 +67,8 @@ type Step[Node comparable] struct {
 	ForbidsRedirect bool
 	// SkipsHold is true if Node has not answered the canceled attempts, so the request asks for a prompt response.
 	SkipsHold bool
+	// MaxWait is how long Node may take to start a replica for a resume, or 0 for its default. A crash leaves more time than a pause.
+	MaxWait time.Duration
 	// SendAt is the earliest time of the request itself. A connection may be opened before.
 	SendAt time.Duration
 	// TimedOutNode has an attempt that has become overdue or has missed a deadline.
@@ -179,7 +181,15 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	p.lastID++
 	p.addAttempt(started)
 	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect,
-		SkipsHold: started.node == p.unansweredNode, SendAt: started.sendAt}
+		SkipsHold: started.node == p.unansweredNode, SendAt: started.sendAt, MaxWait: p.computeMaxWait(now)}
+}
+
+// computeMaxWait ends a resume's wait no later than if its server had paused instead, with one path allowance for the handshakes.
+func (p *Policy[Node]) computeMaxWait(now time.Duration) time.Duration {
+	if now >= p.minHandshakeOverdueAt {
+		return 0
+	}
+	return max(p.minHandshakeOverdueAt-now+timeouts.ResumeAllowance-2*p.getPathAllowance(), 0).Truncate(time.Second)
 }
 
 // GetWakeTime returns when Advance is due if no event occurs. It can be in the past.

@@ -498,3 +498,16 @@ func TestFailedDialCostsNoPositionInAQueue(t *testing.T) {
 	p.connectSilently(fourth)
 	p.expectInFlight(far, fourth)
 }
+
+func TestOnlyACrashLeavesTimeForTheStandbysReplica(t *testing.T) {
+	for crashAt, expected := range map[time.Duration]time.Duration{0: 3 * time.Second, 2 * time.Second: time.Second, 2200 * millisecond: 0, Never: 0} {
+		p, poll := newServedPolicy(t)
+		if crashAt != Never {
+			p.now = crashAt
+			p.RecordFailure(p.now, poll)
+		}
+		if step := p.waitForAttempt(); step.Node != "near" || step.MaxWait != expected {
+			t.Errorf("step after a crash at %v = %+v, expected the standby with MaxWait %v", crashAt, step, expected)
+		}
+	}
+}
