@@ -37,3 +37,20 @@ A sixth run lost 20 s of CPU time to the hypervisor, and had 5.9 to 6.9 with up 
 `raid-after-shortage` at scale 0.003 had a raid join p99 of 0.22 with seed 1, and **0.80** with seed 2. There, a tenth of the joins went straight to another continent: during the shortage a directory node had
 dropped its only server's reports, and built an entry list without its region. That list was then used for 30 s. A region now stays in its own list while its servers have leases, and seed 2 has 0.24.
 The cost is that a failed region stays in new lists for up to 10 s more, where each of its servers costs a join up to 0.2 s. We inferred the list from the logs and the first requests; it was not recorded.
+
+## The uncut workloads
+
+On 6 cores of a busy machine, one run before these changes and one after them. `busy-region-lost` has a resume p99 of **4.98** and **4.93**, so the gain of the idle machine did not show, and the narrower form of
+three attempts has no other measurement. In `busy-restart`, 95% of the viewers are back after 8.5 s in both. None of the four runs has a violation. Nothing was changed for the late markers of earlier restarts, which did not occur.
+
+## A refusal after a crash
+
+`BenchmarkServerLoss` had a resume p99 of 1.99, with nine refusals. A standby gives a resume 0.6 s for its replica, since a viewer of a paused server has no more time. The refusal then costs a second and another handshake.
+After a crash the viewer has the rest of the silence timeout, and now says so with `Prefer: wait=N`. The token's age would tell the server as much, but only by two wall clocks and to the second.
+
+| On 6 cores | Resume p99 | Refusals | Gaps |
+|---|---|---|---|
+| Without | 1.99 at an earlier commit; 1.15 | 9; 3 | 0 |
+| **With** | 1.04; 1.17 | 0; 0 | 0 |
+
+The p99 changes only where over 1% of about 400 resumes are refused.
