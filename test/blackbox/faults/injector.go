@@ -67,6 +67,7 @@ func (i *Injector) recordFault(name string, scope history.Scope, nodes []deploym
 	fault := history.Fault{Name: name, Scope: scope, StartTime: time.Now(), Snapshot: i.snapshot}
 	for _, node := range nodes {
 		fault.Nodes = append(fault.Nodes, node.ID)
+		fault.HasEtcdMember = fault.HasEtcdMember || node.Role == deployment.RoleMetadata
 	}
 	log.Printf("fault %s %v", name, fault.Nodes)
 	defer func() {

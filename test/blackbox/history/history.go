@@ -146,6 +146,8 @@ type Fault struct {
 	EndTime   time.Time `json:"end_time"`
 	// IsPermanent reports that Nodes never return. The others must still recover by EndTime.
 	IsPermanent bool `json:"is_permanent,omitempty"`
+	// HasEtcdMember reports that Nodes include a metadata node.
+	HasEtcdMember bool `json:"has_etcd_member,omitempty"`
 	// Snapshot holds each stream's placement before the fault. A stream that it lacks counts as touched.
 	Snapshot map[string]Placement `json:"snapshot,omitempty"`
 	// Stream is set for ScopeTakedown.

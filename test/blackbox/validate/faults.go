@@ -78,11 +78,13 @@ func (v *validator) hasUpstreamFault(stream, server string, from, to time.Durati
 	return slices.ContainsFunc(v.listServerFaults(from, to), func(fault history.Fault) bool { return isUpstream(fault, stream, server) })
 }
 
-// findEtcdWaitStart extends from to the start of each transparent fault in [from, to]. A failover waits for etcd, so a
+// findEtcdWaitStart extends from to the start of each fault of etcd in [from, to]. A failover waits for etcd, so a
 // holder's failure lasts as long as such a fault.
 func (v *validator) findEtcdWaitStart(from, to time.Duration) time.Duration {
 	for _, fault := range v.listFaults(from, to, history.ScopeTransparent) {
-		from = min(from, fault.StartTime.Sub(v.StartTime))
+		if fault.HasEtcdMember {
+			from = min(from, fault.StartTime.Sub(v.StartTime))
+		}
 	}
 	return from
 }

@@ -77,7 +77,7 @@ func (f *fixture) addResponse(status int, problem string, finishedAt float64) *h
 
 func (f *fixture) addFault(scope history.Scope, node string, from, to float64) {
 	f.Faults = append(f.Faults, history.Fault{
-		Scope: scope, Nodes: []string{node},
+		Scope: scope, Nodes: []string{node}, HasEtcdMember: node == "etcd",
 		StartTime: f.StartTime.Add(convertSeconds(from)), EndTime: f.StartTime.Add(convertSeconds(to)),
 	})
 }

@@ -83,7 +83,13 @@ func TestEachCheckOfPartsFindsItsViolation(t *testing.T) {
 			f.abandonSegment()
 			f.Faults = nil
 			f.addFault(history.ScopeCluster, "server-1", -30, -25)
-			f.addFault(history.ScopeTransparent, "metadata-0", -25, 5)
+			f.addFault(history.ScopeTransparent, "etcd", -25, 5)
+		}},
+		"failover before an outage of a directory node": {"parts/upload-dropped", func(f *partFixture) {
+			f.abandonSegment()
+			f.Faults = nil
+			f.addFault(history.ScopeCluster, "server-1", -30, -25)
+			f.addFault(history.ScopeTransparent, "directory-0", -25, 5)
 		}},
 		"delivered before it was durable": {"parts/lost", func(f *partFixture) {
 			f.abandonSegment()
