@@ -168,6 +168,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [suspended-machines](suspended-machines.md): Suspended machines
 - [takedown](takedown.md): Takedown
 - [takeover-waits-for-receipt](takeover-waits-for-receipt.md): A takeover's tail waits for the backup's receipt
+- [third-review-of-limits](third-review-of-limits.md): Third review of the limits, replaced tests and checkers
 - [tls-write-path](tls-write-path.md): TLS write path
 - [token-replay](token-replay.md): One token, one slot
 - [two-regions](two-regions.md): Two regions

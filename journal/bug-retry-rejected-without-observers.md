@@ -57,6 +57,8 @@ ended broadcast's upload is that segment. The publisher only repeats the 503, an
 
 ## Limit: an upload that only the lost servers know
 
+**Withdrawn** after [a review](third-review-of-limits.md): the proof holds for some set of nodes, but not for the two holders. The known issue and its expected failure are restored.
+
 Promise 6 forbids a save to wait for all nodes, because a paused server that is no holder excuses no delay. So in any design, some upload u is acknowledged or delivered while only a proper subset K of the nodes knows of it.
 Let K then crash, and let the publisher, which has had no response, repeat u. The other nodes see the same in three executions:
 
@@ -70,4 +72,4 @@ Only 503 is right in all three, until K returns or the window of n has expired. 
 
 That K is the two holders is a choice, and the attempt above has its numbers: a third node in K shortens the wait only if that node survives, and every save waits for it.
 
-**Changed test.** The expected failure is now `TestUploadThatLostHoldersMayHaveSavedGets503AndANewBroadcastStartsAtOnce`, with the same faults. It asserts the type of each 503, and the save of a new broadcast.
+**Changed test.** The expected failure has the same faults, and now also asserts the type of each refusal, and the save of a new broadcast.

@@ -64,6 +64,8 @@ The rule can help only where the chain is longer, as with several variants or a 
 
 ### Limit: an etcd that does not answer
 
+**Withdrawn** after [a review](third-review-of-limits.md): the proof covers an outage that fills the disks, and neither 15 s nor 3 s. Both are known issues.
+
 A new broadcast needs etcd, ffmpeg sends a file once, and files keep arriving. Let etcd answer its first call after D. Until D, the servers see the same as in an outage without an end, in which their finite
 memory and disks force them to discard a file at some time T. So for D > T every design loses a file. T is a choice: 15 s without a step, the backlog that the cluster accepts from any publisher.
 So is the 3 s after which an owner's call counts as unanswered.
@@ -90,6 +92,8 @@ and spent them waiting for the file that had just failed. No request now waits f
 The successor of a lost file took 2.8 s at a server without its playlist, because it waited 0.8 s for that and then 2 s for the file. Both waits now overlap.
 
 ### Limit: a delay or a loss
+
+**Withdrawn** after [a review](third-review-of-limits.md): a shorter wait acknowledges the successor of a lost file in time. It is a known issue again.
 
 Promise 6 has two clauses: a save within 2 s, and no lost segment. Let file n be missing when n+1 arrives, and let it arrive D later. By [the order](#limit-a-late-file), n+1 is either saved after n, which takes D and a save,
 or before it, and then n is lost. So once D and a save exceed 2 s, every design breaks one clause. The servers cannot know D before it has passed, so a design that keeps files for D also delays the successor of a lost file by D.

@@ -23,13 +23,13 @@ The sum is about 900 fewer lines, so the estimate is missed by 2,100. Only E del
 
 | Row | State | Test |
 |---|---|---|
-| 1, external etcd | [Fixed](external-etcd-starts.md) | `TestEmptyNodesDoNotTrustARolledBackExternalEtcd` |
+| 1, external etcd | [Fixed](external-etcd-starts.md), but **open** behind a proxy | `TestEmptyNodesDoNotTrustARolledBackExternalEtcd` |
 | 3, two failure domains | [Fixed](duplicates-of-both-holders.md) | `TestDuplicatesOfBothHoldersGiveNoSecondOwner` |
 | 14 | [A limit](serving-leases.md#the-size-of-that-side) | `TestLeaseGroupCannotTellAPartitionFromTheCrashOfAllOtherServers` |
 | 15 | **Open** by about 2 s at a round trip of 2 s | `TestRepairEndsInTimeIfItsLinkAndPathAllowIt` |
 | 17 | Fixed up to its limit | `TestScrubFindsDamageInTimeIfTheDiskCanReadTheLog` |
 | 18 | **Open** | `TestRestoreKeepsASegmentThatOnlyALostBackupHasDelivered` |
-| 27 | Fixed | `TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd` |
+| 27 | The loss of files is **open** if calls to etcd take over 3 s, or an outage over 15 s | `TestRunKeepsItsFilesIfTheSwapsOfItsOwnerAreSlow` |
 
 **Row 18 has no proof,** although it was expected to. [Its entry](bug-restore-drops-tail.md) shows only that the owner cannot serve the segment afterwards. A backup that exposes an entry only after the owner's commit marker
 would avoid the state. Each part through that backup would then be later by a round trip and a sync, which is over 300 ms between continents, against a target of 500 ms that is already missed. That design was not built.

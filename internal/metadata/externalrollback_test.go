@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // leaseResolution is twice the unit in which etcd reports the lifetime of a lease. No number is assigned that soon after an election.
@@ -136,6 +137,35 @@ func TestRunningNodeRaisesTheFloorAfterAStartOfAnExternalEtcd(t *testing.T) {
 	_, _, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true})
 	if requireSuccess(t, err); readExpiry() == previousExpiry {
 		t.Error("an epoch without a seal was swapped before the node had detected the start")
+	}
+}
+
+// The test runs no proxy. It renews the uptime lease, as a start of etcd does, while the node's connection stays open.
+func TestNodeDetectsAStartOfAnExternalEtcdBehindAProxy(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client, etcdClient := etcd.StartClient(t, newMember("a")), openMaintenance(t, etcd).GetEtcdClient()
+	swapAndReadExpiry := func(stream string) string {
+		_, _, err := client.SwapStream(t.Context(), getRecord(t, client, stream), metadata.SwapOptions{IsUnsealed: true})
+		requireSuccess(t, err)
+		stored, err := etcdClient.Get(t.Context(), "/bitlark/uptime")
+		requireSuccess(t, err)
+		return string(stored.Kvs[0].Value)
+	}
+	time.Sleep(leaseResolution)
+	previousExpiry := swapAndReadExpiry("first")
+	const uptimeLeaseID = 0x6269746c61726b
+	_, err := etcdClient.KeepAliveOnce(t.Context(), uptimeLeaseID)
+	requireSuccess(t, err)
+	expiry := swapAndReadExpiry("second")
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expiry == previousExpiry {
+			t.Error("an epoch without a seal was swapped before the node had detected the start")
+		}
+	})
+	etcd.StartClient(t, newMember("new"))
+	if swapAndReadExpiry("third") == previousExpiry {
+		t.Error("a new connection has detected no start, so the renewal does not simulate one")
 	}
 }
 

@@ -3,8 +3,12 @@ package streamlog
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // These declarations give the tests of package hlsupload, which imports this package, real owners.
@@ -12,13 +16,17 @@ import (
 const HLSTestStream = testStream
 
 // HLSTestCluster has four servers in virtual time.
-type HLSTestCluster struct{ *testCluster }
+type HLSTestCluster struct {
+	*testCluster
+	// OwnerSwapDelay is the time.Duration of each swap of a stream's record.
+	OwnerSwapDelay *atomic.Int64
+}
 
 func RunWithHLSTestCluster(t *testing.T, verifyKey func(key string) error, test func(*testing.T, HLSTestCluster)) {
 	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 1, 4)
+		c, swapDelay := startCluster(t, 1, 4), new(atomic.Int64)
 		c.changeOptions = func(options *Options) {
-			options.Metadata, options.MaxBitrateBps = keyedMetadata{options.Metadata, verifyKey}, 1e7
+			options.Metadata, options.MaxBitrateBps = keyedMetadata{options.Metadata, verifyKey, swapDelay}, 1e7
 			options.MaxSegmentBytes = 1 << 20
 		}
 		for index, server := range slices.Clone(c.servers) {
@@ -26,13 +34,21 @@ func RunWithHLSTestCluster(t *testing.T, verifyKey func(key string) error, test 
 			c.startServer(index, server.disk.SimulateRestart())
 		}
 		time.Sleep(time.Second)
-		test(t, HLSTestCluster{c})
+		test(t, HLSTestCluster{c, swapDelay})
 	})
 }
 
 type keyedMetadata struct {
 	Metadata
 	verifyKey func(key string) error
+	swapDelay *atomic.Int64
+}
+
+func (m keyedMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord, options metadata.SwapOptions) (metadata.StreamRecord, bool, error) {
+	if delay := time.Duration(m.swapDelay.Load()); delay > 0 && !timing.SleepFor(ctx, delay) {
+		return metadata.StreamRecord{}, false, ctx.Err()
+	}
+	return m.Metadata.SwapStream(ctx, record, options)
 }
 
 func (m keyedMetadata) VerifyKey(_ context.Context, _, key string) error { return m.verifyKey(key) }

@@ -28,6 +28,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/publish/demo"
 	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
@@ -42,6 +43,7 @@ type hlsCluster struct {
 	isEtcdDown  atomic.Bool
 	isOwnerBusy atomic.Bool
 	etcdDelay   time.Duration
+	saveDelay   time.Duration
 	userAgent   string
 	// blockedUntil delays the uploads of each server.
 	blockedUntil [4]time.Time
@@ -58,6 +60,8 @@ type blockedIngest struct {
 	blockedUntil *time.Time
 	// isOwnerBusy refuses each upload, as another broadcast of the stream does.
 	isOwnerBusy *atomic.Bool
+	// saveDelay precedes the acknowledgement of each save.
+	saveDelay *time.Duration
 }
 
 func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
@@ -65,7 +69,11 @@ func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) 
 	if b.isOwnerBusy.Load() {
 		return ingest.Result{}, api.NewProblem(http.StatusConflict, api.ProblemStreamBusy, "planted")
 	}
-	return b.Ingest.UploadSegment(ctx, upload)
+	result, err := b.Ingest.UploadSegment(ctx, upload)
+	if err == nil {
+		time.Sleep(*b.saveDelay)
+	}
+	return result, err
 }
 
 func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
@@ -76,7 +84,7 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			hlsupload.New(hlsupload.Options{
-				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
+				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy, &c.saveDelay}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}).RegisterRoutes(c.muxes[index])
 		}
@@ -181,6 +189,32 @@ func TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd(t *testing.T) {
 	for _, etcdDelay := range []time.Duration{4 * time.Second, 7 * time.Second, 10 * time.Second} {
 		runUploads(t, savedTwoRuns, func(c *hlsCluster) { c.putTwoRuns(etcdDelay) })(t)
 	}
+}
+
+func TestRunKeepsItsFilesIfTheSwapsOfItsOwnerAreSlow(t *testing.T) {
+	runWithSwapDelay := func(delay time.Duration) func(testing.TB) {
+		return runUploads(t, savedTwoRuns, func(c *hlsCluster) {
+			c.OwnerSwapDelay.Store(int64(delay))
+			c.putTwoRuns(delay)
+		})
+	}
+	runWithSwapDelay(time.Second)(t)
+	knownissue.ExpectFailure(t, runWithSwapDelay(3500*time.Millisecond))
+}
+
+// The server has the memory for the one waiting file.
+func TestFirstFileOutlastsAShortEtcdOutage(t *testing.T) {
+	runWithOutage := func(duration time.Duration) func(testing.TB) {
+		return runUploads(t, "Aa0", func(c *hlsCluster) {
+			c.isEtcdDown.Store(true)
+			c.putLater(0, 0, "A")
+			c.putLater(0, 0, "a0")
+			time.Sleep(duration)
+			c.isEtcdDown.Store(false)
+		})
+	}
+	runWithOutage(10 * time.Second)(t)
+	knownissue.ExpectFailure(t, runWithOutage(20*time.Second))
 }
 
 func TestFileGetsAnInitSectionFromAnotherServerFarFromEtcd(t *testing.T) {
@@ -422,6 +456,24 @@ func TestSuccessorOfALostFileIsAcknowledgedInTime(t *testing.T) {
 	if saveTime > maxSaveTime {
 		t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
 	}
+}
+
+// Unlike in the other tests, a save takes time.
+func TestSuccessorOfALostFileIsAcknowledgedInTimeWithItsSave(t *testing.T) {
+	const maxSaveTime = 2 * time.Second // That of the clause isolation/save-delayed.
+	var saveTime time.Duration
+	runUploads(t, "Aa0 | Aa2", func(c *hlsCluster) {
+		c.saveDelay = 100 * time.Millisecond
+		c.putFiles(0, "A a0")
+		sentAt := time.Now()
+		c.putFiles(2, "a2")
+		saveTime = time.Since(sentAt)
+	})(t)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if saveTime > maxSaveTime {
+			t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
+		}
+	})
 }
 
 // Until it arrives, no server can tell the file from a lost one.

@@ -18,6 +18,7 @@ import (
 
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const unverifiedOutageDuration = 10 * time.Second
@@ -100,6 +101,21 @@ func TestInitSectionsWithWrongKeysDoNotDisplaceAValidInitSection(t *testing.T) {
 			t.Errorf("status of init.mp4 after %d sections, with the issued keys %q = %d, expected 204", test.count, test.issuedKeys, status)
 		}
 	}
+}
+
+// The valid key is of a release without signatures.
+func TestInitSectionsWithWrongKeysDoNotDisplaceThatOfAnUnsignedKey(t *testing.T) {
+	initSection := []byte(formatBox("moov", "other"))
+	sectionCount := maxWaitingInitSectionBytes/(requestOverheadBytes+len(initSection)) + maxKeyWaiterCount
+	status := sendInitSectionAfterBodies(t, initSection, slices.Repeat([]int{len(initSection)}, sectionCount))
+	if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
+		t.Fatalf("status of init.mp4 after %d sections = %d, expected 204 or 503", sectionCount, status)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status != http.StatusNoContent {
+			t.Errorf("status of init.mp4 after %d sections = %d, expected 204", sectionCount, status)
+		}
+	})
 }
 
 // Only the start of the body is read before the key is checked.
