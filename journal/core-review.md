@@ -55,7 +55,7 @@ not measured or changed here.
 - One live delivery in `handleLive`, without sockets, before and after the division of `chooseNext`, alternately, on a loaded machine:
   medians of 6.3, 6.0 and 6.0 µs of CPU time before, and 7.6, 4.9 and 5.5 µs after. Both have 10 allocations.
 - The golden encodings of records and entries are unchanged.
-- The models, 3,000 schedules of each kind and all 64 mutations pass at 20560735. After `SwapOptions` (cb1df716), the models, the default schedules and the mutations pass.
+- The models and 3,000 schedules of each kind pass at d67abaa8, and all 64 mutations are detected at cb1df716.
 - Fourteen end-to-end tests of faults, parts, renditions, takedowns and the data of all releases pass at f5dca72b.
 
 ## What went wrong
