@@ -132,3 +132,5 @@ They led to [two changes of the transport](bbr-estimate-collapse.md).
 
 A tenth of the scale is clean with polling, and one machine cannot show whether 1,200 servers and 3 million viewers are. `full-scale-host-lost` and then `peak-region-lost` run at scale 1, with polling and the filter, on the most cores that
 one cluster may have: 308 hosts of 6 cores, 42 of 4 for the directory nodes, and 5 of 6 for etcd. Parts then run on the same hosts. Run C predicts violations in the loss of the region, from the hosts' packet rate.
+
+Those hosts were too oversubscribed to judge the product. So a smaller cluster with polling answers the remaining question: is the same commit clean at a tenth of the scale, in both workloads, and how far do parts get?
