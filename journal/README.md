@@ -227,6 +227,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-blocked-server](bug-ffmpeg-blocked-server.md): Named ffmpeg runs lost files if they restarted during a server's fault
 - [bug-ffmpeg-directory-pause](bug-ffmpeg-directory-pause.md): A paused directory node lost or mixed ffmpeg's files
 - [bug-ffmpeg-distant-etcd](bug-ffmpeg-distant-etcd.md): ffmpeg lost the first files of each run far from etcd's leader
+- [bug-ffmpeg-false-rate-refusal](bug-ffmpeg-false-rate-refusal.md): An ffmpeg run that started during a fence got 429
 - [bug-ffmpeg-fast-runs](bug-ffmpeg-fast-runs.md): Fast ffmpeg runs lost files
 - [bug-ffmpeg-fragment-predates-own-run](bug-ffmpeg-fragment-predates-own-run.md): An unnamed fMP4 run's own fragments got 409 after a clock step or a stall
 - [bug-ffmpeg-late-named-file](bug-ffmpeg-late-named-file.md): A very late file stopped a named ffmpeg run

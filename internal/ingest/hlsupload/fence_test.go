@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // fencedCluster verifies keys and answers reads, but refuses each write until restoredAt.
@@ -53,10 +53,43 @@ func TestRunThatStartsInAFenceIsNotRefusedForItsRate(t *testing.T) {
 	if refusalCount := countRefusals(0); refusalCount > 0 {
 		t.Fatalf("%d files got 429 without a fence, expected none", refusalCount)
 	}
-	refusalCount := countRefusals(200 * time.Second)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if refusalCount > 0 {
-			t.Errorf("%d files of a run that never restarted got 429, expected none", refusalCount)
+	if refusalCount := countRefusals(200 * time.Second); refusalCount > 0 {
+		t.Errorf("%d files of a run that never restarted got 429, expected none", refusalCount)
+	}
+}
+
+// hangingCluster answers no write.
+type hangingCluster struct{ *fakeCluster }
+
+func (hangingCluster) SwapEncoder(ctx context.Context, _ string, _ metadata.EncoderRecord) (metadata.EncoderRecord, error) {
+	<-ctx.Done()
+	return metadata.EncoderRecord{}, ctx.Err()
+}
+
+func TestOnlyRefusedWritesAreExemptFromTheRateLimit(t *testing.T) {
+	const burstWriteCount = recordBurstBytes / minRecordBytes
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		for name, etcd := range map[string]Metadata{"answered": cluster, "timed-out": hangingCluster{cluster}} {
+			server := newTestServer(cluster)
+			source := server.useEncoder("show", "key").openRun(1)
+			countAdmittedWrites := func(store Metadata) (writeCount int) {
+				server.options.Metadata = store
+				for range 2 * burstWriteCount {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Microsecond)
+					if _, err := source.swapRecord(ctx, metadata.EncoderRecord{}); !hasProblemType(err, api.ProblemRateExceeded) {
+						writeCount++
+					}
+					cancel()
+				}
+				return writeCount
+			}
+			if writeCount := countAdmittedWrites(fencedCluster{cluster, time.Now().Add(time.Hour)}); writeCount != 2*burstWriteCount {
+				t.Errorf("the limit admitted %d refused writes, expected %d", writeCount, 2*burstWriteCount)
+			}
+			if writeCount := countAdmittedWrites(etcd); writeCount != burstWriteCount {
+				t.Errorf("the limit then admitted %d %s writes, expected %d", writeCount, name, burstWriteCount)
+			}
 		}
 	})
 }

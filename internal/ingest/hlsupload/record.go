@@ -3,6 +3,7 @@ package hlsupload
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -96,10 +97,18 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
 		return metadata.EncoderRecord{}, err
 	}
-	if err := r.recordWrites.WaitN(ctx, max(countInitSectionBytes(next), minRecordBytes)); err != nil {
+	byteCount := max(countInitSectionBytes(next), minRecordBytes)
+	if ctx.Err() != nil { // WaitN would fail too, whatever the rate.
+		return metadata.EncoderRecord{}, fmt.Errorf("swap the encoder of stream %q: %w", r.stream, context.Cause(ctx))
+	} else if err := r.recordWrites.WaitN(ctx, byteCount); err != nil {
 		return metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
 	}
-	return r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+	stored, err := r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+	// A refused write does not count against recordWrites. One that has timed out does, because a slow etcd may still apply it.
+	if err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+		r.recordWrites.ReserveN(time.Now(), -byteCount) // Reservation.Cancel returns no tokens after the reserved time.
+	}
+	return stored, err
 }
 
 // renewRecord keeps the record from expiring. After a failure, the next file tries again.

@@ -1,0 +1,19 @@
+# An ffmpeg run that started during a fence got 429
+
+Found by an independent, model-run check. The run never restarted, but its files got 429 `restarts too often`, and it saved nothing until about 6 s after the restore.
+
+| Cause | Fix | Test that fails without it |
+|---|---|---|
+| Each write that etcd refused counted against the encoder's limit of writes | A refused write returns its tokens. One that has timed out still counts, because a slow etcd may apply it | `TestOnlyRefusedWritesAreExemptFromTheRateLimit` |
+| The limiter also fails for a request whose deadline has passed, which was reported as 429 | That request gets its timeout, so 503 | `TestRunThatStartsInAFenceIsNotRefusedForItsRate` |
+
+**Wrong guess.** That the first cause was the only one. With its fix alone, 8 of the test's 120 files still got 429. The delay after a real restore was not measured again.
+
+## Two known issues that stay open
+
+By reasoning; neither change was built.
+
+- **The successor of a lost file.** A wait of 2 s less the save time meets promise 6, but refuses a predecessor that arrives in the removed interval, which is saved today.
+  An acknowledgement before the numbering would avoid both, and needs a change of the log.
+- **The first file in an etcd outage of 20 s.** A file's 15 s must end before a directory node sends it to another server, and `TestFirstFilesAreRefusedWhileEtcdAnswersNoCall` asserts the 503 by then.
+  A longer wait therefore needs either other timeouts at the directory nodes, or a response before the save.
