@@ -76,6 +76,8 @@ type Exchange struct {
 	HeadersAt  time.Duration `json:"headers_at,omitempty"`
 	LastByteAt time.Duration `json:"last_byte_at,omitempty"`
 	FinishedAt time.Duration `json:"finished_at"`
+	// ProcessingAt has the arrival of each 102 Processing, if the request has asked for those.
+	ProcessingAt []time.Duration `json:"processing_at,omitempty"`
 
 	// Status is 0 if no headers arrived. Error is set unless the whole response arrived.
 	Status int    `json:"status"`

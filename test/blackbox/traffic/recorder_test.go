@@ -53,6 +53,24 @@ func TestTruncatedBodyIsNoDelivery(t *testing.T) {
 	}
 }
 
+func TestProcessingIsRecordedOnlyIfTheRequestAsksForIt(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusProcessing)
+		writer.WriteHeader(http.StatusNoContent)
+	}))
+	defer server.Close()
+	for keepAlive, expectedCount := range map[string]int{"processing": 1, "timeout=5": 0} {
+		r := &recorder{cluster: &deployment.Cluster{Nodes: []deployment.Node{{ID: "server-1", URL: server.URL}}}, startTime: time.Now()}
+		r.sendRequest(t.Context(), server.Client().Transport, request{
+			exchange: history.Exchange{Kind: history.KindLive}, method: http.MethodGet, url: server.URL + "/live", stallTimeout: time.Minute,
+			header: http.Header{"Keep-Alive": {keepAlive}},
+		})
+		if actual := r.listExchanges()[0].ProcessingAt; len(actual) != expectedCount {
+			t.Errorf("Keep-Alive %q: ProcessingAt = %v, expected %d instants", keepAlive, actual, expectedCount)
+		}
+	}
+}
+
 func TestPlantedHeaderDefectsAreFound(t *testing.T) {
 	for _, test := range []struct {
 		status                int

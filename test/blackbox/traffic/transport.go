@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"slices"
 	"strconv"
@@ -76,7 +78,7 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	if exchange.Node == "" {
 		return nil, body.finishExchange(errOutsideCluster)
 	}
-	httpResponse, err := t.next.RoundTrip(request)
+	httpResponse, err := t.forwardRequest(request, &exchange)
 	if err != nil {
 		return nil, body.finishExchange(err)
 	}
@@ -96,6 +98,28 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		httpResponse.Body = io.NopCloser(bytes.NewReader(content))
 	}
 	return httpResponse, nil
+}
+
+// forwardRequest calls t.next, and sets exchange.ProcessingAt.
+func (t *recordingTransport) forwardRequest(request *http.Request, exchange *history.Exchange) (*http.Response, error) {
+	if request.Header.Get("Keep-Alive") != "processing" {
+		return t.next.RoundTrip(request)
+	}
+	var mu sync.Mutex // Guards arrivals. The hook of a canceled request can run after RoundTrip has returned.
+	var arrivals []time.Duration
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		if status == http.StatusProcessing {
+			mu.Lock()
+			defer mu.Unlock()
+			arrivals = append(arrivals, t.getOffset())
+		}
+		return nil
+	}}
+	httpResponse, err := t.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	mu.Lock()
+	defer mu.Unlock()
+	exchange.ProcessingAt = slices.Clone(arrivals)
+	return httpResponse, err
 }
 
 // joinBrokenBody prepends offset bytes of the client's longest broken body of the same segment. A wrong offset then shows as a wrong digest.

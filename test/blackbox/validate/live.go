@@ -22,15 +22,12 @@ const (
 func (v *validator) validateLiveResponse(e *history.Exchange) {
 	// A limited link adds its own queueing and retransmissions to the times of the headers.
 	if e.LinkRatio == 0 && !v.isNodeFailing(e.Node, e.StartedAt, e.FinishedAt) && e.Status == http.StatusNoContent {
-		holdTime := e.HeadersAt - e.StartedAt
+		holdTime, _ := findLongestSilence(e)
 		v.checkCondition(holdTime <= maxHoldTime, "api/hold-time", e, "held for %v, expected at most %v", holdTime, maxHoldTime)
 	}
 	if e.AtServer && e.LinkRatio == 0 && (!v.isNodeDown(e.Node, e.StartedAt, e.FinishedAt) || v.followsRestart(e)) {
-		silence := e.HeadersAt - e.StartedAt
-		if e.Status == 0 {
-			silence = e.FinishedAt - e.StartedAt
-		}
-		v.checkExcusable(silence <= maxHoldTime, v.hasShortage(e.Node, e.StartedAt+silence), "api/headers-late", e, "a running server was silent for %v", silence)
+		silence, endedAt := findLongestSilence(e)
+		v.checkExcusable(silence <= maxHoldTime, v.hasShortage(e.Node, endedAt), "api/headers-late", e, "a running server was silent for %v", silence)
 	}
 	if e.HasStatus(http.StatusServiceUnavailable) {
 		v.validateRefusal(e)
@@ -49,6 +46,23 @@ func (v *validator) validateLiveResponse(e *history.Exchange) {
 		idleTime := e.StartedAt - last.availableAt
 		v.checkCondition(idleTime <= maxIdleTime+recoveryTime, "api/idle-broadcast-live", e, "the last segment is %v old", idleTime)
 	}
+}
+
+// findLongestSilence returns the longest interval between the request, its 102 responses and its headers or failure.
+// docs/reference/api.md limits a hold "since the request or a 102".
+func findLongestSilence(e *history.Exchange) (silence, endedAt time.Duration) {
+	lastAt := e.HeadersAt
+	if e.Status == 0 {
+		lastAt = e.FinishedAt
+	}
+	previousAt := e.StartedAt
+	for _, instant := range append(slices.Clip(e.ProcessingAt), lastAt) {
+		if instant-previousAt >= silence {
+			silence, endedAt = instant-previousAt, instant
+		}
+		previousAt = instant
+	}
+	return silence, endedAt
 }
 
 // hasAskedFailingNode reports whether the client of e had an exchange with a node whose fault still lasts at e.

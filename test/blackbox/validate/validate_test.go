@@ -168,6 +168,8 @@ func listPlantedViolations() []plantedViolation {
 		}},
 		{"hls/late", func(f *fixture) { f.playlists[20].FinishedAt = convertSeconds(46.2) }},
 		{"api/headers-late", func(f *fixture) { f.addServerResponse(307, 5) }},
+		{"api/headers-late", func(f *fixture) { f.addServerResponse(307, 5).ProcessingAt = []time.Duration{convertSeconds(2.3)} }},
+		{"api/headers-late", func(f *fixture) { f.addServerResponse(307, 5).ProcessingAt = []time.Duration{convertSeconds(4.9)} }},
 		{"api/headers-late", func(f *fixture) {
 			f.addServerResponse(0, 5).Error = "silence"
 			f.addFault(history.ScopePartition, "server-1", 0, 9)
@@ -306,6 +308,7 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 			f.addCall(2, 0, 65, 80.1)
 			f.addFault(history.ScopeTransparent, "etcd", 41, 79)
 		},
+		"hold that a 102 restarts": func(f *fixture) { f.addServerResponse(204, 5).ProcessingAt = []time.Duration{convertSeconds(4.3)} },
 		"refusal in time": func(f *fixture) {
 			f.addResponse(503, "stale-replica", 9.9)
 			f.addFault(history.ScopePartition, "server-1", 3, 20)
