@@ -62,6 +62,8 @@ type Exchange struct {
 
 	// HasSwitched reports that the viewer came from another stream with its slot, under another Client.
 	HasSwitched bool `json:"has_switched,omitempty"`
+	// RaisesReservation reports that the switch needs a larger slot, as docs/design/capacity.md defines for long segments.
+	RaisesReservation bool `json:"raises_reservation,omitempty"`
 	// AtServer reports that the request went to a server, not to a directory node.
 	AtServer bool `json:"at_server,omitempty"`
 	// After is the parameter of a live request.

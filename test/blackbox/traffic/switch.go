@@ -13,6 +13,9 @@ import (
 // switcherCount is the number of viewers that change their channel, in addition to Options.ViewerCount.
 const switcherCount = 12
 
+// maxNominalDuration is the longest segment for which a slot reserves only the bitrate.
+const maxNominalDuration = 3 * time.Second
+
 // channelSwitcher decides when a viewer changes its channel. A nil one never does.
 type channelSwitcher struct {
 	name        string
@@ -42,5 +45,6 @@ func (s *channelSwitcher) drawSwitch(exchange *history.Exchange, current *stream
 	next := drawElement(s.random, slices.DeleteFunc(slices.Clone(s.streams), func(stream *stream) bool { return stream == current }))
 	s.switchCount++
 	exchange.Client, exchange.Stream, exchange.HasSwitched = fmt.Sprintf("%s.%d", s.name, s.switchCount), next.name, true
+	exchange.RaisesReservation = next.segmentDuration > max(current.segmentDuration, maxNominalDuration)
 	return next
 }

@@ -28,7 +28,8 @@
 //   - A broadcaster within the API's limits loses no segment without a fault: api/rate-refused;
 //     isolation/upload-dropped.
 //   - A broadcast survives any fault that leaves one holder; no fetch or channel switch is refused without a fault:
-//     isolation/broadcast-ended, saved/fetch-refused, overload/switch-refused.
+//     isolation/broadcast-ended, saved/fetch-refused, overload/switch-refused. A switch that needs a larger slot may get
+//     no-capacity only while new viewers are refused too.
 //   - A broadcaster is live again 30 s after it loses both holders, if its voters run. One that only repeats
 //     broadcast-interrupted has 30 s from their return: api/publisher-stuck, false-interruption.
 //   - A first upload gets 201. An ended broadcast saves nothing, and an idle one ends: api/first-upload-as-retry,

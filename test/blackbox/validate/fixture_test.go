@@ -255,6 +255,14 @@ func (f *fixture) addServerResponse(status int, finishedAt float64) *history.Exc
 	return e
 }
 
+// addSwitchOnFullCluster adds two refusals for capacity: of a new viewer, and of a switch to longer segments, which it returns.
+func (f *fixture) addSwitchOnFullCluster() *history.Exchange {
+	f.addExchange(history.KindLive, "refused", 503, 0, 6).Problem = "no-capacity"
+	e := f.addExchange(history.KindLive, "switcher", 503, 0, 6.1)
+	e.HasSwitched, e.RaisesReservation, e.Problem = true, true, "no-capacity"
+	return e
+}
+
 // addRejectedUpload adds an attempt to upload the last segment in an earlier broadcast, which had ended.
 func (f *fixture) addRejectedUpload() *history.Exchange {
 	e := f.addUpload("rejected", 409, fixtureSegmentCount, 39.5)

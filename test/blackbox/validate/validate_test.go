@@ -226,6 +226,10 @@ func listPlantedViolations() []plantedViolation {
 		{"api/busy-stream-replaced", func(f *fixture) { f.uploads[19].SegmentDuration, f.uploads[20].Broadcast = 2*time.Second, "next" }},
 		{"client/unmarked-loss", func(f *fixture) { f.addCall(0, 1, 1.9, 2); f.addCall(2, 2, 3.9, 4) }},
 		{"order/missing-discontinuity", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 200, 3, 6.1).HasSwitched = true }},
+		{"overload/switch-refused", func(f *fixture) { f.addSwitchOnFullCluster().RaisesReservation = false }},
+		{"overload/switch-refused", func(f *fixture) { f.addSwitchOnFullCluster().Problem = "stale-replica" }},
+		{"overload/switch-refused", func(f *fixture) { moveExchange(f.addSwitchOnFullCluster(), 13) }},
+		{"overload/switch-refused", func(f *fixture) { f.addSwitchOnFullCluster(); f.addExchange(history.KindLive, "joiner", 200, 3, 6.5) }},
 		{"overload/switch-refused", func(f *fixture) { f.addExchange(history.KindLive, "switcher", 503, 0, 6.1).HasSwitched = true }},
 		{"client/wrong-number", func(f *fixture) { f.addCall(0, 1, 1.9, 2).Number = 2 }},
 		{"client/wrong-delivery", func(f *fixture) {
@@ -308,7 +312,8 @@ func TestPermittedHistoriesHaveNoFinding(t *testing.T) {
 			f.addCall(2, 0, 65, 80.1)
 			f.addFault(history.ScopeTransparent, "etcd", 41, 79)
 		},
-		"hold that a 102 restarts": func(f *fixture) { f.addServerResponse(204, 5).ProcessingAt = []time.Duration{convertSeconds(4.3)} },
+		"larger slot on a full cluster": func(f *fixture) { f.addSwitchOnFullCluster() },
+		"hold that a 102 restarts":      func(f *fixture) { f.addServerResponse(204, 5).ProcessingAt = []time.Duration{convertSeconds(4.3)} },
 		"refusal in time": func(f *fixture) {
 			f.addResponse(503, "stale-replica", 9.9)
 			f.addFault(history.ScopePartition, "server-1", 3, 20)
