@@ -134,9 +134,10 @@
 //   - A server that admits a displaced viewer tells the token's server, which drops its slot and forwards that token's
 //     requests for token.Lifetime. If the message is lost, the old slot expires.
 //   - Each viewer ID has two arbiters: the server where it joined, and the next one of that region in the roster. A
-//     slot is registered with them when a resume or a move has its first response, and every registrationInterval while
-//     it lives. An arbiter that knows two slots introduces their servers, and the older slot ends once its server hears
-//     from the newer one. So no copy of a token gains one, whichever server it names and however old it is.
+//     slot is registered with them when a resume or a move has its first response, when an HLS player returns to it
+//     after a redirect by a stale replica, and every registrationInterval while it lives. An arbiter that knows two
+//     slots introduces their servers, and the older slot ends once its server hears from the newer one. So no copy of a
+//     token gains one, whichever server it names and however old it is.
 //   - A slot gets each segment once. Repeats, and switches that get a body, are paid from a credit that grows with time
 //     (selection.History). A viewer with one request at a time that lacks the price waits until it has that of a
 //     switch, and pays what it has, so it is never refused. A resume, a request beside more than

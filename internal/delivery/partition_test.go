@@ -197,3 +197,43 @@ func TestPlayerThatReturnsAfterAPartitionGetsNoOlderPlaylist(t *testing.T) {
 		}
 	})
 }
+
+// The slot that a player has used during a partition is newer than the one at its first server, to which it returns.
+func TestPlayerThatReturnsAfterAPartitionKeepsItsSlot(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		openSession := func(server cluster.NodeID) *Session {
+			request := SessionRequest{Stream: testStream, Token: signed, Hops: 1, Policy: playerPolicy}
+			session, err := f.servers[server].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), request)
+			if err != nil {
+				t.Fatalf("OpenSession at %s = %v, expected a session", server, err)
+			}
+			return session
+		}
+		reloadPlaylist := func() error {
+			session := openSession("a")
+			defer session.Close()
+			_, err := session.WaitUntilCurrent(t.Context())
+			return err
+		}
+		f.servers["a"].isPartitioned.Store(true)
+		f.setRouteTarget("b")
+		time.Sleep(timeouts.MaxProofAge)
+		if err := reloadPlaylist(); !errors.As(err, new(*Redirect)) {
+			t.Fatalf("error of the reload = %v, expected a redirect", err)
+		}
+		abandoned := openSession("b")
+		f.servers["b"].slots.commitSlot(abandoned.slot) // Unlike CommitSlot, it sends no message.
+		abandoned.Close()
+
+		time.Sleep(time.Millisecond)
+		f.servers["a"].isPartitioned.Store(false)
+		f.publishProofs()
+		for startedAt := time.Now(); time.Since(startedAt) < 2*registrationInterval; time.Sleep(timeouts.SegmentDuration) {
+			if err := reloadPlaylist(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.expectViewerCounts(1, 0, 0)
+	})
+}

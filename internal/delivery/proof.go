@@ -30,8 +30,8 @@ func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, erro
 				continue
 			}
 		}
-		if err == nil {
-			s.slot.mayBeAhead.Store(false)
+		if err == nil && s.slot.mayBeAhead.Swap(false) { // A slot that the player has had meanwhile must not outrank this one.
+			s.service.registerSlot(s.slot)
 		}
 		return proven.Snapshot, s.redirectOrRefuse(ctx, err)
 	}
