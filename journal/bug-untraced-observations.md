@@ -176,4 +176,4 @@ One invalid run of [`partition-region`](raids-in-a-partition.md#the-partition-wo
 | 3 s into it | A reload outside the partition had no answer in 3 s | The host lacked CPU time, as the load generator did |
 
 `TestPlayerThatReturnsAfterAPartitionGetsNoOlderPlaylist` reproduced the first as suspected. After a server has redirected a player as stale, its next response for that slot now needs the answer to a query
-for the newest number. The workload was not repeated, and the two kinds of drop are open.
+for the newest number. [Two later runs](raids-in-a-partition.md#the-drops-and-slow-joins-of-partition-region) found another cause of the second, which is fixed. The third did not recur on enough cores.

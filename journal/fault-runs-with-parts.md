@@ -61,7 +61,16 @@ the lab retries a fetch for 15 s, and has no fault of both holders. The workload
 | The same at 26b9fec2, alone on its cores | 56,617 | 0 |
 
 The four refusals that were printed are switches to a stream of whole segments, within 8 s around the takedown's extra stream, on servers of 20 Mbit/s. Those that were followed got a segment 1.3 and 2.5 s later.
-The [earlier checks](independent-check-over-https.md) have them too, as a missed target. They are not traced.
+The [earlier checks](independent-check-over-https.md) have them too, as a missed target.
+
+**The check was wrong about them.** It assumed that each switch needs a slot of the same size. The four were to the stream with segments of 4 s, whose slot [reserves](../docs/design/capacity.md#admission) a third more.
+That rise has a displaced viewer's priority, but the raid had filled the cluster. The history was not kept, so the other five were not read, and the run was repeated at bc558e89 on 2 cores.
+It had one refusal in 387 evaluations, again to that stream. Three servers lacked the room, about 40 requests a second were refused for capacity, and no new viewer was admitted from 3 s before it to 5 s after it.
+The viewer kept its slot, and its own server served the switch 1 s later.
+
+Such a rise may now get `no-capacity`, but only if a viewer without a token is refused within 6 s of it, and no new viewer of its region is admitted before its shortest retry hint has passed.
+Any other refusal of a switch is a violation as before. With those switches marked, the repeated history has none. The API reference now states the case.
+Granting the rise regardless would take link time that admitted viewers have reserved.
 
 **Parts in a fence.** The check of whole uploads excuses a publisher that has never saved, because a new broadcast needs etcd. The check of parts has no such clause, and keeps none:
 its broadcasts start before the first fault, and a running broadcast must not need etcd. In both fences, each dropped part had the excuse of a failed holder.

@@ -78,4 +78,25 @@ One run each at scale 0.004 with `--hls-share 0.1`, on 6 cores of a busy machine
 | `partition-server` | 0 | The owner: 1.3, 0.9, 1.3. A source: **6.1**, 3.3, 2.3 | None with the owner; 57 later, when the busiest server was 92% full |
 | `partition-region`; **invalid**, with a load generator 1.2 s late | **6** | 1.6, **26**, 3.3 | 658 in the second, in which three servers were up to 91% full |
 
-The slow joins coincide with the refusals for capacity, and were not traced. All three sampled violations are of HLS players, and one is [fixed](bug-untraced-observations.md#hls-players-after-a-partition).
+All three sampled violations are of HLS players. [One](bug-untraced-observations.md#hls-players-after-a-partition) is a playlist that went back.
+
+### The drops and slow joins of `partition-region`
+
+The workload was repeated with a quarter of the audience on five servers of a quarter of the capacity, and with `--hls-share 0.8`. The servers logged each redirect and each end of a slot.
+
+| Build and cores | Validity | Drops | Blocked reloads whose slot had ended | Raid join p99 in the second partition |
+|---|---|---|---|---|
+| bc558e89 on 2 cores, which were saturated | **Invalid** | 68 | 160 | 24.9 s |
+| With the fix below, on 4 cores | Valid | 0 | 0 | 25.2 s |
+
+**A slot in use lost to an abandoned one.** During the partition, a player asks its first server for each reload, and is redirected. That renews its first slot, and gives it a second one with a higher rank.
+Afterwards the first server answers again. The other server's next registration, 10 s later in all 160 cases, then ended the slot in use, just when its own was about to expire. The blocked reload noticed that only
+with the next segment, and then needed two redirects and a distant handshake within the player's 3 s. That fits the drop 12 s after the partition, for which a planned move had been suspected.
+
+A slot now gets a new rank when its player returns after a redirect by a stale replica. `TestPlayerThatReturnsAfterAPartitionKeepsItsSlot` fails without that.
+
+The two runs also differ in their cores, so the fix is shown by the 160 slots, and not by the 68 drops. The four of those that were printed are reloads of the saturated run, which needed two redirects with distant handshakes
+as a partition ended. The first run's drop 3 s into a partition coincides with its load generator's lag of 1.2 s, and did not recur on enough cores.
+
+**The joins of 25 s are refusals for capacity.** The second partition takes two of five servers for 25 s, and the other three fill up. Several hundred admitted viewers are refused then, so no new one may be admitted until it ends.
+The slowest 1% of the raid joins at scale 0.004 spent 24.9 s between attempts, and 0.9 s in all other stages. The promises allow that wait.

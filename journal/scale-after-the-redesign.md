@@ -128,6 +128,16 @@ At 9424fe2, 400 s had seven power failures (of one host, a silent host, an etcd 
 None of 3,170 fetches and 2,016 fetches of parts failed, and no number had two contents. But 50 time bounds were violated: 45 saves of parts, two of segments, and three responses.
 They led to [two changes of the transport](bbr-estimate-collapse.md).
 
+The three responses were `api/headers-late` of Go viewers. The history has no interim responses and no packets, so their causes are inferred:
+
+| Silence | Evidence | Cause |
+|---|---|---|
+| 2.72 s before a 503 | The server logged its start 2.08 s after the request, and refused it 0.64 s after that, together with four later requests | **The check.** A starting server holds a resume, and sends a 102 once it is ready. The API limits a hold since the request or a 102, but the recorder saw none |
+| 3.49 s before a 503 | The same, but the start was 2.89 s after the request. Requests just before and after it got the refusal of a starting server after 2.16 s | The request arrived at least 0.8 s late, probably after a lost SYN. The check's transport sends no second one. This would still be a violation |
+| 2.97 s before a 200 | The body of 1.3 MB was complete 2 ms after the headers, where most others at that server took 40 to 400 ms | It was already in the receive buffer, probably behind a lost packet. The viewer had the segment 1 s after its acknowledgement |
+
+The recorder now notes each 102 of a request that has asked for them, and the check limits the longest interval between the request, those and the headers. The run was not repeated.
+
 ## Full scale
 
 A tenth of the scale is clean with polling, and one machine cannot show whether 1,200 servers and 3 million viewers are. `full-scale-host-lost` and then `peak-region-lost` run at scale 1, with polling and the filter, on the most cores that
