@@ -143,4 +143,35 @@ The recorder now notes each 102 of a request that has asked for them, and the ch
 A tenth of the scale is clean with polling, and one machine cannot show whether 1,200 servers and 3 million viewers are. `full-scale-host-lost` and then `peak-region-lost` run at scale 1, with polling and the filter, on the most cores that
 one cluster may have: 308 hosts of 6 cores, 42 of 4 for the directory nodes, and 5 of 6 for etcd. Parts then run on the same hosts. Run C predicts violations in the loss of the region, from the hosts' packet rate.
 
+Measured at bc558e8, once each with seed 1, for 591 core-hours. Times are in milliseconds.
+
+| | Workload, scale | Busy; stolen cores | From outside | Violations | Result |
+|---|---|---|---|---|---|
+| D | `full-scale-host-lost`, 1, polling until second 8 | 3.0; 0.8, and over 2 on 30 hosts | 76%; 100% | **4,565,623**; invalid | Raid p99 1,741 and 3,123; **collapsed** after the partition |
+| E | `peak-region-lost`, 0.5 | | | Void | No server became ready |
+| F | `peak-region-lost`, 0.5, no polling | 1.7; 1.0, and 4 on the worst | | 4,191; invalid | Resume p99 4,730; 0.03% of joins refused |
+
+- **Polling was wrong at this size.** Violations began in the ramp, at a third of the load, and some hosts lost 3.8 cores although they never halted. I infer that the machines now competed with each other for physical cores.
+  Ending the busy loops halved the violations of a second, to between 1,000 and 5,000. So wake-ups explain the stolen time only on a small cluster.
+- **D collapsed, and did not recover.** It had about 640,000 apparent violations before the partition, with 1.5 million deliveries a second. The partition displaced the viewers of 96 servers, and from then on 11 to 31 load workers were over a second late.
+  Retries rose from 10,000 to 200,000 a second, and stayed there after the partition had healed. When a further host stopped, they reached 770,000, and deliveries fell to 410,000. Nearly all retries were timeouts of viewers.
+  This is the product's [failure behind a deep packet queue](packet-shortage.md), which is a known issue, at the scale of the fleet.
+- D gave no number two contents, and had no disorder or missing marker. 5,238 of 262,731 fetches got no answer, so it does not show that every segment stayed fetchable. One host never wrote its result.
+- **D is far worse than the 5,671 violations of b25510f,** on hosts of the same size. Its hosts were worse, but no control ran beside it, so a regression that needs this scale is not excluded.
+  A server took 0.42 cores instead of 0.29, and had 633 connections at second 6, against 192 at a tenth of the scale; both figures include the overload.
+- E probably met the nodes of that last host, which were still running, and whose history fences an empty etcd. F followed a kill of all processes.
+- `peak-region-lost` was not run at scale 1, because D's partition had already collapsed these hosts. In F, 1.5 million viewers lost a region without a collapse. 70% of its violations were at the servers of three hosts.
+
 Those hosts were too oversubscribed to judge the product. So a smaller cluster with polling answers the remaining question: is the same commit clean at a tenth of the scale, in both workloads, and how far do parts get?
+
+| | Workload, scale | Hosts x cores, polling | Violations | Result |
+|---|---|---|---|---|
+| G | `full-scale-host-lost`, 0.1 | 45 x 6 | 6,709; invalid | Raid p99 331 and 317 |
+| G | `peak-region-lost`, 0.1 | 60 x 6 | 4 | Resume p99 3,677; 1.1% of joins refused |
+| G | `raid-click --parts`, 0.05, after that | The same 60 | 1,027 | Raid p99 600; part to viewer p99 1,002 |
+
+They took 76 core-hours, and none was repeated. In the scale workload one host stalled from second 188 to 194, outside any fault: 2.4 cores were stolen, it dropped 3,760 packets a second, and its load worker was 2.3 s late.
+4,874 violations were at its servers, and it also had the most among the clients. The region's partition had a fifth of B's apparent violations, and the lab left no failure undecided.
+The four violations in the region's loss are saves of 2.0 to 2.5 s, 43 to 57 s after the kill. With parts, 983 were at the servers of two hosts, of which one lost 2.3 cores.
+
+So the only run without a violation is B, at 7eda48e, and no run at bc558e8 is both valid and clean. A host that stalls for 3 s drops its viewers by design, and the lab excuses only the faults that it injects.

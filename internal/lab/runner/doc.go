@@ -45,6 +45,8 @@
 //     with the fleet.
 //   - On hosts that are over a third busy, add --interleave-regions and --coalesce-responses, and enable transparent
 //     huge pages. Do not coalesce with --scheduler off, where bodies are slow.
+//   - A hypervisor can wake idle virtual cores late, which shows as stolen time. A busy loop on each core, under
+//     chrt --idle 0, avoids that unless the physical machines are full. See journal/scale-after-the-redesign.md.
 //   - Do not set GOMAXPROCS, which would limit etcd too. If the hosts' packet rate is the limit, see
 //     scripts/filter-lab-acks.sh.
 //   - Declare a fault from outside the lab, such as a power cut, with merge --fault. A failure that depends on a
