@@ -5,9 +5,13 @@ Found by an independent, model-run check. The run never restarted, but its files
 | Cause | Fix | Test that fails without it |
 |---|---|---|
 | Each write that etcd refused counted against the encoder's limit of writes | A refused write returns its tokens. One that has timed out still counts, because a slow etcd may apply it | `TestOnlyRefusedWritesAreExemptFromTheRateLimit` |
-| The limiter also fails for a request whose deadline has passed, which was reported as 429 | That request gets its timeout, so 503 | `TestRunThatStartsInAFenceIsNotRefusedForItsRate` |
+| The limiter also fails for a request whose deadline has passed, which was reported as 429 | That request gets its timeout, so 503 | `TestRequestPastItsDeadlineIsNotRefusedForItsRate` |
 
 **Wrong guess.** That the first cause was the only one. With its fix alone, 8 of the test's 120 files still got 429. The delay after a real restore was not measured again.
+
+**Still open, and a replaced test.** The first test sent 120 files through a fence of 200 s, and depended on the order of two timers. Without the fix it failed in 46 of 100 runs, and with it in at least 5 of 1,000.
+It had been committed after 10 runs with the race detector, although a longer repetition without that had failed. Those 5 are probably the instant between a deadline and the end of its context, in which the limiter still fails.
+The test that replaces it sets up both states directly, and the second is an expected failure. To fix that, classify the limiter's error by the deadline after the call.
 
 ## Two known issues that stay open
 

@@ -2,16 +2,13 @@ package hlsupload
 
 import (
 	"context"
-	"fmt"
-	"net/http"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // fencedCluster verifies keys and answers reads, but refuses each write until restoredAt.
@@ -27,35 +24,22 @@ func (f fencedCluster) SwapEncoder(ctx context.Context, stream string, record me
 	return f.fakeCluster.SwapEncoder(ctx, stream, record)
 }
 
-func TestRunThatStartsInAFenceIsNotRefusedForItsRate(t *testing.T) {
-	countRefusals := func(fenceDuration time.Duration) int32 {
-		var refusalCount atomic.Int32
-		synctest.Test(t, func(*testing.T) {
-			cluster := &fakeCluster{}
-			server := newTestServer(cluster)
-			server.options.Metadata = fencedCluster{cluster, time.Now().Add(fenceDuration)}
-			var uploads sync.WaitGroup
-			for index := range 120 {
-				uploads.Go(func() {
-					if server.putFile(fmt.Sprintf("index%d.ts", index), fmt.Sprint("file ", index)) == http.StatusTooManyRequests {
-						refusalCount.Add(1)
-					}
-				})
-				playlist := fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2.0,\nindex%[1]d.ts\n", index)
-				uploads.Go(func() { server.putFile("index.m3u8", playlist) })
-				time.Sleep(2 * time.Second)
-			}
-			uploads.Wait()
-			time.Sleep(time.Hour) // The service forgets the encoder.
-		})
-		return refusalCount.Load()
+// overdueContext is past its deadline, but its timer has not fired yet.
+type overdueContext struct{ context.Context }
+
+func (overdueContext) Deadline() (time.Time, bool) { return time.Now().Add(-time.Millisecond), true }
+
+func TestRequestPastItsDeadlineIsNotRefusedForItsRate(t *testing.T) {
+	source := newTestServer(&fakeCluster{}).useEncoder("show", "key").openRun(1)
+	assertNoRateRefusal := func(ctx context.Context, t testing.TB) {
+		if _, err := source.swapRecord(ctx, metadata.EncoderRecord{}); hasProblemType(err, api.ProblemRateExceeded) {
+			t.Errorf("swapRecord = %v, expected no rate refusal of the run's first write", err)
+		}
 	}
-	if refusalCount := countRefusals(0); refusalCount > 0 {
-		t.Fatalf("%d files got 429 without a fence, expected none", refusalCount)
-	}
-	if refusalCount := countRefusals(200 * time.Second); refusalCount > 0 {
-		t.Errorf("%d files of a run that never restarted got 429, expected none", refusalCount)
-	}
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	assertNoRateRefusal(expired, t)
+	knownissue.ExpectFailure(t, func(t testing.TB) { assertNoRateRefusal(overdueContext{t.Context()}, t) })
 }
 
 // hangingCluster answers no write.
