@@ -128,6 +128,10 @@ At 9424fe2, 400 s had seven power failures (of one host, a silent host, an etcd 
 None of 3,170 fetches and 2,016 fetches of parts failed, and no number had two contents. But 50 time bounds were violated: 45 saves of parts, two of segments, and three responses.
 They led to [two changes of the transport](bbr-estimate-collapse.md).
 
+The same plan at bc558e8 had 38,390 exchanges, no failed fetch among 5,215, no slow save and **8 violations**, all just after a power failure of every host. Six were responses to Go viewers after 2.6 to 3.3 s.
+The recorder then ignored a 102, as explained below, so this history cannot show whether they had one. Two were marked skips of viewers of parts, 11 s after the restart, where a fault excuses 10:
+the encoder had saved a backlog of eight segments within a second, and those viewers had only half of it 4 s later.
+
 The three responses were `api/headers-late` of Go viewers. The history has no interim responses and no packets, so their causes are inferred:
 
 | Silence | Evidence | Cause |
