@@ -132,7 +132,7 @@ The same plan at bc558e8 had 38,390 exchanges, no failed fetch among 5,215, no s
 The recorder then ignored a 102, as explained below, so this history cannot show whether they had one. Two were marked skips of viewers of parts, 11 s after the restart, where a fault excuses 10:
 the encoder had saved a backlog of eight segments within a second, and those viewers had only half of it 4 s later.
 
-The three responses were `api/headers-late` of Go viewers. The history has no interim responses and no packets, so their causes are inferred:
+The first run's three responses were `api/headers-late` of Go viewers. The history has no interim responses and no packets, so their causes are inferred:
 
 | Silence | Evidence | Cause |
 |---|---|---|
