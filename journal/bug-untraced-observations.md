@@ -146,6 +146,7 @@ The checker at c0ef4fe covers about four fifths of the promises, many only in pa
 | On an overloaded host, `TestRestoreBeforeAnyServerRunsKeepsNumbers` and `TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes` each got 200 for an upload that expects 201 | Once each. A retry after a 503 whose save had succeeded would explain it |
 | With `--parts` on three servers, `faults/renditions.yaml` has saves of over 2 s for 25 s after its second kill, and about 30 dropped uploads | Three of three runs. [Traced and fixed](save-connections.md) |
 | After a new broadcast: the default rendition instead of a lower one, four times with a server down; hls.js stopped for 18 s, once. A rewound watch page stalled for 70 s, once | [The independent test](independent-test-of-renditions-and-site-api.md) |
+| `slow-link` for a fast viewer of parts just after its move, with regions 300 ms apart | [Once, on shared cores](fault-runs-with-parts.md#the-lab) |
 | One SRT connection of 500 closed in a benchmark on an oversubscribed host | Once in three runs |
 
 ## The reproductions

@@ -30,8 +30,22 @@ Seeds are those of the files. The build is 7eda48ec; figures with † are from 5
 They had 73, 147 and 2 violations, and were invalid, because their load generator was late. No run that was read had a violation of content or order.
 
 **The drops** of `pause-30s` and `distant-backup`, and one of `dense`: a viewer leaves a running server in the middle of a streamed response, and gets the segment from its standby within 0.1 s of that. Each follows a fault that moved viewers to a nearly full server.
-The probable cause, by reading, is the link model. A part may wait 1 s for its grant, and the viewer allows 1.4 s. The emulator delivers a write as a whole when its last byte arrives, in pieces that it sizes by the client's link and not by its share of the server's.
-So it shows silence where real TCP would deliver bytes. That was not confirmed, and nothing was changed, so the later passes show no fix.
+The viewer allows 1.4 s of silence.
+
+- **Wrong guess: the emulator,** which delivers a part when its last byte arrives. With the first 16 KiB sent ahead, one of three runs of `distant-backup` still had 6 drops, and that change was discarded.
+  In a run with 5 drops, no server paused a streamed response for 1.1 s, and no emulated link was silent for 1.2 s before a part.
+- **The cause is the lab's reader.** The chunked reader of `net/http` continues until its buffer is full, if it has the next chunk's size line. In a backlog that line arrives with each part.
+  The viewer reads at most 32 KiB for this reason, but a scaled segment has only 1,500 bytes. So one read lasted for the whole backlog after a takeover: up to 1.39 s for two to four parts, in runs without a drop.
+  The lab's transport now reads only what is buffered. In `TestChunkIsReadBeforeTheDataOfTheNext` a read took 1.6 s without that. Full-size bodies do not have this effect.
+
+| `distant-backup`, on 2 cores each | Runs | Drops | Reads of over 1.2 s, on cores without other work |
+|---|---|---|---|
+| Before | 12 | 5, 4, 4 and 1 in four runs | 29 and 6, in the two runs that logged them |
+| After | 5 | 1, of another kind | 0 in four runs |
+
+Five runs do not show the gain in drops, but the reads do. `pause-30s` and `dense` were not repeated. Two further runs, one before and one after, were invalid because other programs used their cores.
+The run with the remaining drop shared its cores too, and also had a save of 2.3 s. Its viewer had just been moved, and its first body there was cut off 1.07 s after the headers, followed by `slow-link`.
+The suspicion is slow start on a path of 300 ms, against the 1 s that a late streamed body gets. That is not traced.
 
 `dense` [has violations without parts too](fault-runs.md). Two here are `resume-late` of slow links. In another, a viewer that was redirected during a pause asked its former server again, and then canceled that attempt.
 

@@ -66,10 +66,24 @@ func (r *parsedResponse) readHeaders(reader *bufio.Reader, request *http.Request
 		return nil
 	}
 	response, err := http.ReadResponse(reader, request)
-	if err == nil {
-		r.Response = *response
+	if err != nil {
+		return err
 	}
-	return err
+	if r.Response = *response; len(r.TransferEncoding) > 0 {
+		r.Body = chunkedBody{r.Body, reader}
+	}
+	return nil
+}
+
+// chunkedBody returns bytes at each arrival. The reader of net/http continues until its buffer is full, if it has the next
+// chunk's size. That buffer holds a whole scaled segment, so a viewer would take a backlog of parts for silence.
+type chunkedBody struct {
+	io.ReadCloser
+	reader *bufio.Reader
+}
+
+func (b chunkedBody) Read(buffer []byte) (int, error) {
+	return b.ReadCloser.Read(buffer[:min(len(buffer), max(b.reader.Buffered(), 1))])
 }
 
 // parseHeaders returns false unless text starts a persistent HTTP/1.1 response of a known length.

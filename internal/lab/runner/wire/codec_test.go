@@ -3,11 +3,14 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestRequestIsEncodedAsByStandardLibrary(t *testing.T) {
@@ -49,4 +52,33 @@ func TestResponseIsParsedAsByStandardLibrary(t *testing.T) {
 			t.Errorf("response %q = %s, expected %s", text, actual, expected)
 		}
 	}
+}
+
+// On an emulated link the size line of a chunk arrives with the previous chunk, and its scaled data much later.
+func TestChunkIsReadBeforeTheDataOfTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transmissionTime = 400 * time.Millisecond
+		source, sink := io.Pipe()
+		go func() {
+			_, _ = io.WriteString(sink, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n64\r\n") // The reader notices a failure.
+			for _, nextSize := range []string{"64", "64", "64", "0\r\n"} {
+				time.Sleep(transmissionTime)
+				_, _ = io.WriteString(sink, strings.Repeat("x", 0x64)+"\r\n"+nextSize+"\r\n")
+			}
+		}()
+		var response parsedResponse
+		err := response.readHeaders(bufio.NewReader(source), &http.Request{Method: http.MethodGet})
+		byteCount := 0
+		for err == nil {
+			var length int
+			startedAt := time.Now()
+			length, err = response.Body.Read(make([]byte, 32<<10))
+			if byteCount += length; time.Since(startedAt) > transmissionTime {
+				t.Errorf("a read of %d bytes took %v, expected at most %v", length, time.Since(startedAt), transmissionTime)
+			}
+		}
+		if byteCount != 4*0x64 || !errors.Is(err, io.EOF) {
+			t.Errorf("body has %d bytes and error %v, expected %d and io.EOF", byteCount, err, 4*0x64)
+		}
+	})
 }
