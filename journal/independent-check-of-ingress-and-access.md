@@ -84,3 +84,53 @@ The first three rows share the host with CI. A run is invalid if the recorder's 
 | 7022 | 5 | `ALL` | `drain,terminate,kill-etcd,pause-etcd,kill-directories,pause-directories,takedown` |
 | 7023 | 5 | `--access` | `wipe-holders,lose-holders-in-save,partition-holders,partition-link` |
 | 7024 | 5 | `ALL` | `rolling-restart` |
+
+## Results at bc558e89
+
+Measured over HTTPS on one shared 32-core virtual machine, at a load of 20 to 110. Every planned run was made once, and none is invalid.
+Deliveries are those of whole segments that follow another, and probes are those to which a restriction applied. Stock resumes are late ones after a server's failure, which no promise bounds.
+
+| Seed | Exchanges | Deliveries | Parts received | Frames | Probes | Faults | Violations | Excused | Stock resumes | Timer delay |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7001 | 24,764 | 3,553 | 15,889 | 12,415 | 5,745 | 14 | 2 | 3,173 | 0 | 49 ms |
+| 7002 | 22,512 | 4,044 | 20,455 | 14,001 | 8,453 | 4 | 0 | 160 | 3 | 34 ms |
+| 7011 | 76,092 | 24,641 | 24,629 | 16,292 | 11,857 | 13 | 0 | 137 | 4 | 41 ms |
+| 7012 | 73,878 | 21,603 | 23,422 | 16,710 | 11,381 | 10 | 0 | 516 | 0 | 45 ms |
+| 7013 | 84,858 | 24,234 | 23,762 | 15,871 | 10,743 | 11 | 1 | 1,322 | 2 | 84 ms |
+| 7014 | 90,988 | 30,804 | 0 | 0 | 0 | 12 | 0 | 254 | 3 | 40 ms |
+| 7021 | 64,704 | 17,148 | 19,847 | 13,519 | 7,986 | 8 | 1 | 829 | 3 | 44 ms |
+| 7022 | 64,004 | 18,893 | 20,439 | 13,475 | 7,770 | 8 | 47 | 76 | 0 | 46 ms |
+| 7023 | 72,399 | 24,620 | 0 | 0 | 8,238 | 8 | 1 | 119 | 1 | 40 ms |
+| 7024 | 63,830 | 19,820 | 20,592 | 13,851 | 7,395 | 16 | 0 | 6 | 0 | 8 ms |
+| Sum | 638,029 | 189,360 | 169,035 | 116,134 | 79,568 | 104 | 52 | 6,592 | 16 | |
+
+No number had two contents, and no restricted stream or revoked key was served. The upgrade passed all 1,008, 348 and 282 comparisons of its three layouts, and `blackbox contract` its 1,756.
+
+### Each violation
+
+| Seed | Count | What happened | State |
+|---|---|---|---|
+| 7022 | 44 | An ffmpeg run with two variants started 29 s before etcd returned. It was then taken for a run of one variant: nine numbers had no renditions, and eight files of the second variant got 400. When the renditions began, one segment was saved again under the next number, with a discontinuity. That gave 20 repeated frames, 6 deliveries out of order, and 18 fetches with 404 for a rendition that the listing had | **Open.** `TestVariantsThatStartInAnEtcdOutageStayRenditions` reproduces the lost rendition, but not the repetition |
+| 7001, 7013, 7022 | 2, 1, 1 | An ffmpeg run that started in an etcd outage or a fence, or just before, lost its first files | A known issue. The check does not excuse it |
+| 7022 | 2 | A switch to 4 s segments got `no-capacity` during a raid | That slot is larger. The manual and the check now say so; see below |
+| 7021 | 1 | A leave got 503 from a server that was starting and had never served that viewer. The API has only 204 | Open, without a test |
+| 7023 | 1 | Both holders were down. A viewer on twice the bitrate was redirected, and that server reset its body after 1.2 s, before `stale-replica`. The promises excuse only the refusal | Open, without a test. Probably the body began too near its deadline |
+
+Tracing 7001 also showed [a false 429](bug-ffmpeg-false-rate-refusal.md), which 97069f18 fixes but for one instant.
+
+### Two later changes of the check
+
+Their author had written product code, so this reader compared them with the manual. The table above is from before both.
+
+| Change | Verdict |
+|---|---|
+| d23c2d3d: a 102 restarts the limit on silence | Kept. The API already said "since the request or a 102". It counts only if the request has asked for it, and each interval keeps the limit |
+| fac2c21e: a switch to longer segments may get `no-capacity` | Kept, but looser, and the API's sentence came with it. The larger slot was already documented, and promise 5 does not cover a switch. It applies only while new viewers are refused too, and each condition has a planted violation. Nothing checks that the viewer keeps its former stream |
+
+### Not covered
+
+- Scale, several hosts, delays between regions, packet loss, one-way partitions, power losses, clock steps, disk faults, a shortage of CPU time, and an etcd of several members.
+- Real players, the watch page, RTMPS, SRT's encryption, OBS, codecs other than H.264 with AAC under faults, and the crash of an ingress.
+- Webhooks, usage, `bitlark record`, announced raids under faults, the renewal of signatures, and `private-streams` under faults.
+- The freshness of viewers of parts during a server's fault, and of viewers of the ingress streams at any time.
+- The upgrade was checked by a throwaway script, without load.
