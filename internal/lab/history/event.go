@@ -53,6 +53,18 @@ type Gap struct {
 	Last  uint64 `json:"last"`
 }
 
+// maxSkippedCount exceeds the segments of a stream in any run, so a longer gap is a jump in the numbering.
+const maxSkippedCount = 10_000
+
+// CountSkippedSegments returns what a gap of numberCount numbers adds to a report. A jump counts as one segment,
+// because nearly all of its numbers are unused.
+func CountSkippedSegments(numberCount uint64) int64 {
+	if numberCount > maxSkippedCount {
+		return 1
+	}
+	return int64(numberCount)
+}
+
 // Kind identifies the endpoint of an Exchange.
 type Kind string
 

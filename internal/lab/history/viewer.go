@@ -373,7 +373,7 @@ func (v *Viewer) validateMarkers(exchange *Exchange) {
 	var expectedGap Gap
 	if skippedCount := exchange.Number - position - 1; skippedCount > 0 {
 		expectedGap = Gap{First: position + 1, Last: exchange.Number - 1}
-		state.Totals.SkippedSegmentCount += int64(skippedCount)
+		state.Totals.SkippedSegmentCount += CountSkippedSegments(skippedCount)
 		if !exchange.Discontinuity {
 			reportViolation(ClauseMissingDiscontinuity, "server %s skipped %v without a discontinuity", exchange.Server, expectedGap)
 		}

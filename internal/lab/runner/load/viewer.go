@@ -226,7 +226,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	stream, shards := &w.scenario.Streams[s.stream], w.shards[s.stream]
 	fullBytes, name := s.observeRendition(delivery)
 	measured := measuredDelivery{
-		at: now, fullBytes: fullBytes, skippedCount: int64(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
+		at: now, fullBytes: fullBytes, skippedCount: history.CountSkippedSegments(delivery.Gap.CountSegments()), isSlow: s.schedule.Slow,
 	}
 	// The segments that existed when the viewer arrived say nothing about the cluster's lag.
 	if body, isSynthetic := linksim.ParseFirstHeader(delivery.Body); isSynthetic && !s.isJoining && !s.schedule.Slow {
