@@ -113,7 +113,7 @@ func (c *client) fetchNewestListed() (cycle, error) {
 		if err != nil {
 			return cycle{}, err
 		}
-		lastEntry, err := c.target.Parse(getLastLine(playlist))
+		lastEntry, err := c.target.Parse(getLastURI(playlist))
 		if err != nil {
 			return cycle{}, err
 		}
@@ -124,9 +124,14 @@ func (c *client) fetchNewestListed() (cycle, error) {
 	}
 }
 
-func getLastLine(playlist string) string {
-	playlist = strings.TrimSpace(playlist)
-	return playlist[strings.LastIndexByte(playlist, '\n')+1:]
+// getLastURI skips the tags that follow the last URI of playlist.
+func getLastURI(playlist string) (uri string) {
+	for line := range strings.Lines(playlist) {
+		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+			uri = line
+		}
+	}
+	return uri
 }
 
 // fetchFromWindow gets the first segment of the stream. A refusal is a cycle without bytes.

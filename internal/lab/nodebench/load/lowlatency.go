@@ -56,7 +56,7 @@ func (c *client) joinLowLatencySession() error {
 	if err != nil {
 		return err
 	}
-	if c.target, err = c.target.Parse(getLastLine(playlist)); err != nil {
+	if c.target, err = c.target.Parse(getLastURI(playlist)); err != nil {
 		return err
 	}
 	if playlist, err = c.reloadPlaylist(c.target); err != nil {
