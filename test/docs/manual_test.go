@@ -80,3 +80,20 @@ func TestTableCellsAreShort(t *testing.T) {
 		}
 	}
 }
+
+func TestManualFitsItsSizeLimit(t *testing.T) {
+	const maxByteCount = 200_000
+	byteCount := 0
+	err := fs.WalkDir(root, "docs", func(page string, _ fs.DirEntry, err error) error {
+		if path.Ext(page) == ".md" {
+			byteCount += len(readPage(t, page))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if byteCount > maxByteCount {
+		t.Errorf("the pages under docs have %d bytes, expected at most %d", byteCount, maxByteCount)
+	}
+}
