@@ -147,7 +147,7 @@ The checker at c0ef4fe covers about four fifths of the promises, many only in pa
 | With `--parts` on three servers, `faults/renditions.yaml` has saves of over 2 s for 25 s after its second kill, and about 30 dropped uploads | Three of three runs. [Traced and fixed](save-connections.md) |
 | After a new broadcast: the default rendition instead of a lower one, four times with a server down; hls.js stopped for 18 s, once. A rewound watch page stalled for 70 s, once | [The independent test](independent-test-of-renditions-and-site-api.md) |
 | `slow-link` for a fast viewer of parts just after its move, with regions 300 ms apart | [Once, on shared cores](fault-runs-with-parts.md#the-lab) |
-| A leave got 503 at a starting server; a body on a link of twice the bitrate was reset while both holders were down | Once each. [The final independent check](independent-check-of-ingress-and-access.md#each-violation) |
+| A leave got 503 at a starting server; a body on a link of twice the bitrate was reset while both holders were down; an admitted viewer was redirected into a region that had just been cut off, and then refused | Once each. [The final independent check](independent-check-of-ingress-and-access.md#each-violation) |
 | One SRT connection of 500 closed in a benchmark on an oversubscribed host | Once in three runs |
 
 ## The reproductions

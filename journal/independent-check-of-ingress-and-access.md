@@ -118,6 +118,19 @@ No number had two contents, and no restricted stream or revoked key was served. 
 
 Tracing 7001 also showed [a false 429](bug-ffmpeg-false-rate-refusal.md), which 97069f18 fixes but for one instant.
 
+### Two repetitions at d69c370b
+
+Two product fixes followed the freeze, 97069f18 and 7a391454. The planned run that covers each was repeated once, with the two changes of the check below. The columns are as above.
+
+| Seed | Exchanges | Deliveries | Parts received | Frames | Probes | Faults | Violations | Excused | Stock resumes | Timer delay |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7001 | 24,128 | 3,471 | 16,064 | 12,387 | 5,540 | 14 | 2 | 3,284 | 0 | 39 ms |
+| 7012 | 77,633 | 21,125 | 23,860 | 16,807 | 10,872 | 10 | 1 | 501 | 0 | 46 ms |
+
+- 7001 has the same two runs that lose their first files. No log has `restarts too often`. The first segment still came 4.4 s after the restore, against 5.7 s, so the 429 was not the main cause of that delay.
+- In 7012, a server outside the partition redirected an admitted viewer into a region that had been cut off 0.5 s before. The cluster was full, and the viewer was refused 1.8 s later, and for at least 4 s.
+  That is `overload/dropped`. A planned move is suspected; the record has no reason of a redirect. **Open,** without a test.
+
 ### Two later changes of the check
 
 Their author had written product code, so this reader compared them with the manual. The table above is from before both.
