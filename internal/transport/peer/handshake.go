@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers all messages between nodes. The encoding of the handshake is the same in every version.
-const protocolVersion = 2
+const protocolVersion = 3
 
 // handshake is the first message of a connection. It has no reply, so it costs no round trip.
 // Its encoding is a version byte, a 16-bit length, the fields joined by NUL, and their MAC.
