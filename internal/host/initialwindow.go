@@ -16,7 +16,8 @@ func CheckInitialWindow(packetCount int) error {
 	if packetCount == 0 || packetCount >= recommendedPackets {
 		return nil
 	}
-	return fmt.Errorf("a default route has an initial congestion window of %d packets, expected %d for fast joins; run bitlark-initial-window",
+	return fmt.Errorf("a default route has an initial congestion window of %d packets, expected %d for fast joins; "+
+		"run bitlark-initial-window, which names each route that it cannot change",
 		packetCount, recommendedPackets)
 }
 
