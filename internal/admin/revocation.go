@@ -85,7 +85,7 @@ func sendRevocation(ctx context.Context, transport http.RoundTripper, revocation
 }
 
 // Revoker is a metadata.Client whose rotations and takedowns return only once they are confirmed: the holders of the stream
-// cannot save with the earlier key, no lease can be renewed without a takedown, and a server has the change on disk.
+// cannot save with the earlier key, no lease can be renewed without a takedown, and two servers have the change on disk.
 // Servers without etcd keep saving and serving, so the commit alone shows none of that.
 type Revoker struct {
 	*metadata.Client
@@ -116,7 +116,7 @@ func (r Revoker) TakeDownStream(ctx context.Context, stream string, retireRecord
 	return r.confirmRevocation(ctx, stream, true)
 }
 
-// confirmRevocation waits for the holders and for a disk concurrently. The holders' disks therefore delay nothing.
+// confirmRevocation waits for the holders and for two disks concurrently. The holders' disks therefore delay nothing.
 func (r Revoker) confirmRevocation(ctx context.Context, stream string, isTakedown bool) error {
 	revocation, err := r.ReadRevocation(ctx, stream)
 	if err != nil {

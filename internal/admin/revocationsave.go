@@ -2,12 +2,14 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -33,35 +35,61 @@ func newSaveHandler(recipient Recipient) http.Handler {
 	})
 }
 
-// saveRevocation returns nil once one server has synced revocation to disk, where it outlasts a power failure with a loss
-// of etcd's data. It asks one more server after each deliveryRetryDelay, so that no single disk or link blocks it.
+// saveRevocation returns nil once servers of two failure domains have synced revocation to disk, where it outlasts the
+// loss of one domain together with etcd's data. It asks one more server after each deliveryRetryDelay, so that no single
+// disk or link blocks it.
 func (r Revoker) saveRevocation(ctx context.Context, revocation metadata.Revocation) error {
 	// The first ones retain the key without a request, and have usually written it by now.
 	servers := cluster.RankMembers(revocation.Stream, r.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions))
-	if len(servers) == 0 {
-		return nil
-	}
+	getDomain := selectDomainFunction(servers)
+	requiredCount := min(holderCount, len(servers))
 	body, _ := json.Marshal(revocation) // No string or number fails.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var requests sync.WaitGroup
-	var isSaved atomic.Bool
-	for _, server := range servers {
-		requests.Go(func() {
-			for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
-				_, err := callNodeWithBody[struct{}](ctx, r.Transport, http.MethodPost, server.ID, pathSaveRevocation, bytes.NewReader(body))
-				if err == nil {
-					isSaved.Store(true)
+	var mu sync.Mutex                           // Guards savedIDs.
+	savedIDs := make(map[string]cluster.NodeID) // By domain.
+	requestSave := func(server cluster.Member) {
+		for ok := true; ok; ok = timing.SleepFor(ctx, deliveryRetryDelay) {
+			if _, err := callNodeWithBody[struct{}](ctx, r.Transport, http.MethodPost, server.ID, pathSaveRevocation, bytes.NewReader(body)); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				if savedIDs[getDomain(server)] = server.ID; len(savedIDs) >= requiredCount {
 					cancel()
 				}
+				return
 			}
-		})
-		if !timing.SleepFor(ctx, deliveryRetryDelay) {
-			break
 		}
 	}
-	if requests.Wait(); !isSaved.Load() {
-		return fmt.Errorf("the change is stored, but none of %d servers has confirmed that on disk; repeat the request: %w", len(servers), ctx.Err())
+	var requests sync.WaitGroup
+	for index, server := range interleaveDomains(servers, getDomain) {
+		if index >= requiredCount && !timing.SleepFor(ctx, deliveryRetryDelay) {
+			break
+		}
+		requests.Go(func() { requestSave(server) })
+	}
+	if requests.Wait(); len(savedIDs) < requiredCount {
+		return fmt.Errorf("%w: the servers %q have it on disk, expected %d, in different failure domains if the cluster has several; "+
+			"start the others, or run `bitlark remove` for those that have stopped permanently", errUnconfirmed, slices.Sorted(maps.Values(savedIDs)), requiredCount)
 	}
 	return nil
+}
+
+// selectDomainFunction treats each of servers as a domain of its own if all are in one failure domain.
+func selectDomainFunction(servers []cluster.Member) func(cluster.Member) string {
+	if slices.ContainsFunc(servers, func(server cluster.Member) bool { return server.GetFailureDomain() != servers[0].GetFailureDomain() }) {
+		return cluster.Member.GetFailureDomain
+	}
+	return func(server cluster.Member) string { return string(server.ID) }
+}
+
+// interleaveDomains returns the first server of each domain, then the second of each, and so on. Servers without a lease come last.
+func interleaveDomains(servers []cluster.Member, getDomain func(cluster.Member) string) []cluster.Member {
+	rounds, liveCounts := make(map[cluster.NodeID]int), make(map[string]int)
+	for _, server := range servers {
+		if rounds[server.ID] = len(servers); server.Live {
+			rounds[server.ID] = liveCounts[getDomain(server)]
+			liveCounts[getDomain(server)]++
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(servers), func(a, b cluster.Member) int { return cmp.Compare(rounds[a.ID], rounds[b.ID]) })
 }

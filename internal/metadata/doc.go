@@ -29,7 +29,7 @@
 //   - A key's order is a counter, whose base rises with each restore. No clock is compared.
 //   - The cursor is the revision of the last change. A node that has missed changes reads only those, and lists the
 //     table after a compaction or more than maxReplayedChangeCount changes.
-//   - A change is acknowledged once a server has it on disk.
+//   - A change is acknowledged once servers of two failure domains have it on disk.
 //   - A restore keeps the latest entry among etcd, the backup and all servers. A first key returns only from etcd, the
 //     backup or a node that uses it.
 //   - If two keys of an earlier release have no order, the restore revokes both and lists the stream.
