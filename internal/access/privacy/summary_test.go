@@ -139,3 +139,16 @@ func TestDamagedFileCountsAsALostDisk(t *testing.T) {
 		newTestNode(t, dataDirectory).checkJoin(t, "", http.StatusForbidden, declareMember("a", 2, "paid-*"))
 	}
 }
+
+func TestServerThatMissedARotationLearnsItWithoutAPattern(t *testing.T) {
+	rotated, clusterSecrets := declareMember("a", 3), credentials.Secrets{[]byte(testClusterSecret)}
+	original := rotated
+	original.Privacy = DeclareSettings(time.Unix(2, 0), nil, credentials.Secrets{[]byte(testSecret)}, clusterSecrets)
+	rotated.Privacy = DeclareSettings(time.Unix(3, 0), nil, credentials.Secrets{[]byte("new-secret")}, clusterSecrets)
+	dataDirectory := t.TempDir()
+	newTestNode(t, dataDirectory, original).storeDeclarations(t)
+	restarted := newTestNode(t, dataDirectory, newTestNode(t, "", rotated).getMember("informed"))
+	if actual := restarted.policy.GetSecrets(); len(actual) != 1 || string(actual[0]) != "new-secret" {
+		t.Errorf("playback secrets = %q, expected only new-secret", actual)
+	}
+}

@@ -96,7 +96,7 @@ func (t declarationTable) buildSummary(correctedIDs []cluster.NodeID) declaratio
 			}
 		}
 	}
-	if newest, found := t[newestSecretsKey]; found && len(covered) > 0 {
+	if newest, found := t[newestSecretsKey]; found { // An admin call can make a stream private without any pattern.
 		summary[newestSecretsKey] = newest
 	}
 	return summary
