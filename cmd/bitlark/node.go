@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"bitlark.example/bitlark/internal/access/redaction"
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/host/heap"
@@ -24,7 +25,8 @@ type processFlags struct {
 }
 
 func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel, ReplaceAttr: redaction.RedactAttribute}))
+	slog.SetDefault(logger)
 	return node.Environment{Logger: logger, StopRequested: terminated, Files: new(node.LoadedFiles)}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bitlark.example/bitlark/internal/access/redaction"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/segment"
@@ -118,6 +119,10 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
+	if condition.LastRejection != nil {
+		condition.LastRejection = new(*condition.LastRejection) // report may be cached.
+		condition.LastRejection.Detail = redaction.RedactKeys(condition.LastRejection.Detail)
+	}
 	owner, _ := report.roster.GetMember(location.Owner) // An owner without a lease can save.
 	condition.DeclaredBitrateBps, condition.Incomplete = location.BitrateBps, report.IsIncomplete || location.Live && !owner.Live
 	summary := api.StreamSummary{StreamCondition: condition, Renditions: append([]segment.Rendition{}, location.Renditions.ListRenditions()...), ViewerCount: report.ViewerCounts[stream]}
@@ -158,6 +163,9 @@ func (s *Service) listTroubledStreams(report streamReport) []api.StreamCondition
 		if hasFailures := countFailures(condition) > 0; condition.Live && (hasFailures || uploads.IsOverdue()) {
 			live = append(live, condition)
 		} else if hasFailures {
+			if condition.LastSaveAgeSeconds == nil { // No key has confirmed the name, which may be a misplaced key.
+				condition.Name = redaction.RedactKeys(condition.Name)
+			}
 			offline = append(offline, condition)
 		}
 	}
