@@ -30,6 +30,9 @@ func (s *Service) setStreamAccess(ctx context.Context, writer http.ResponseWrite
 	if err := checkAccessSettings(s.options.Policies, stream, *parsed.Private); err != nil {
 		return err
 	}
+	if !*parsed.Private { // Without a version, a late copy of this call could lift a later restriction.
+		ctx = api.RequireVersion(ctx)
+	}
 	if err := s.options.Metadata.SetStreamAccess(ctx, stream, *parsed.Private); err != nil {
 		return err
 	}

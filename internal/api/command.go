@@ -5,7 +5,7 @@ import (
 	"net/http"
 )
 
-// Request headers of the admin calls that change something. Both are optional.
+// Request headers of the admin calls that change something. Both are optional, except after RequireVersion.
 const (
 	// HeaderCommand has a random ID that all attempts of one call share.
 	HeaderCommand = "Bitlark-Command"
@@ -41,6 +41,18 @@ func WithCommand(ctx context.Context, command Command) context.Context {
 func GetCommand(ctx context.Context) Command {
 	command, _ := ctx.Value(commandContextKey{}).(Command)
 	return command
+}
+
+// RequireVersion returns a context whose Command fails CheckVersion with 428 unless it has IfVersion.
+func RequireVersion(ctx context.Context) context.Context {
+	command := GetCommand(ctx)
+	command.ConfirmVersion = func(version string) error {
+		problem := NewProblem(http.StatusPreconditionRequired, ProblemVersionRequired,
+			"this call lifts a restriction, so it needs a version; repeat it with the header %s: %s", HeaderIfVersion, version)
+		problem.Version = version
+		return problem
+	}
+	return WithCommand(ctx, command)
 }
 
 // CheckVersion returns a *Problem if c requires another version than current, and any error of ConfirmVersion.

@@ -32,6 +32,8 @@ const (
 	ProblemUnavailable     ProblemType = "urn:bitlark:unavailable"
 	// ProblemVersionConflict is the 409 of an admin call whose HeaderIfVersion is not the current version.
 	ProblemVersionConflict ProblemType = "urn:bitlark:version-conflict"
+	// ProblemVersionRequired is the 428 of an admin call that lifts a restriction and lacks HeaderIfVersion.
+	ProblemVersionRequired ProblemType = "urn:bitlark:version-required"
 	// ProblemBroadcastInterrupted is the 503 of an upload that may be saved in a broadcast that has ended.
 	ProblemBroadcastInterrupted ProblemType = "urn:bitlark:broadcast-interrupted"
 	// ProblemBroadcastReplaced is the 409 of RouteOpenBroadcast for an ended broadcast that another one has followed.
@@ -44,7 +46,7 @@ type Problem struct {
 	Title  string      `json:"title"`
 	Status int         `json:"status"`
 	Detail string      `json:"detail"`
-	// Version is the current version in a ProblemVersionConflict.
+	// Version is the current version in a ProblemVersionConflict or ProblemVersionRequired.
 	Version string `json:"version,omitempty"`
 	// RetryAfter is sent as the Retry-After header, rounded up to whole seconds.
 	RetryAfter time.Duration `json:"-"`

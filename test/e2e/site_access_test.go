@@ -199,3 +199,13 @@ func TestPrivateStreamStaysPrivateAfterARestoreOfAnEarlierBackup(t *testing.T) {
 		checkUnsignedRequestsFail(t, c, id)
 	}
 }
+
+func TestStreamBecomesPublicOnlyWithItsVersion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	c.RunCommand("access", "show", "private")
+	waitForStatus(t, http.StatusPreconditionRequired, http.MethodPut, c.DirectoryURLs[0]+"/v1/admin/streams/show/access", c.AdminToken, `{"private": false}`)
+	if summary, err := c.Admin.GetStreamHealth(t.Context(), "show"); !summary.Private {
+		t.Errorf("health after a call without a version = %+v, %v; expected a private stream", summary, err)
+	}
+}

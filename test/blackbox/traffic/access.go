@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -165,7 +166,13 @@ func (s *restrictedStream) sendAdminCall(ctx context.Context, route string) bool
 		method, suffix, body = http.MethodDelete, "", ""
 	}
 	call := history.AccessEvent{Route: route, Exchange: history.Exchange{Kind: history.KindAdminCall}}
-	result := s.sendStreamRequest(ctx, call, method, s.orderDirectoryURLs("")[0]+"/v1/admin/streams/"+s.name+suffix, s.cluster.AdminToken, body)
+	url := s.orderDirectoryURLs("")[0] + "/v1/admin/streams/" + s.name + suffix
+	result := s.sendStreamRequest(ctx, call, method, url, s.cluster.AdminToken, body)
+	var problem struct{ Version string }
+	if route == history.RoutePublic && result.Status == http.StatusPreconditionRequired && json.Unmarshal(result.body, &problem) == nil {
+		call.Stream = s.name
+		result = s.sendVersionedRequest(ctx, call, method, url, s.cluster.AdminToken, problem.Version, body)
+	}
 	return result.Status/100 == 2 && result.Error == ""
 }
 
@@ -263,6 +270,11 @@ func (s *restrictedStream) sendStreamRequest(ctx context.Context, event history.
 
 // sendAccessRequest completes event with one exchange. A request that times out closes its connection.
 func (l *Load) sendAccessRequest(ctx context.Context, event history.AccessEvent, method, url, bearer, body string) *response {
+	return l.sendVersionedRequest(ctx, event, method, url, bearer, "", body)
+}
+
+// sendVersionedRequest is sendAccessRequest with the header Bitlark-If-Version, unless version is "".
+func (l *Load) sendVersionedRequest(ctx context.Context, event history.AccessEvent, method, url, bearer, version, body string) *response {
 	clientContext, timeout := ctx, fetchTimeout
 	if event.Kind == "" {
 		event.Kind, timeout = history.KindProbe, probeTimeout
@@ -279,6 +291,9 @@ func (l *Load) sendAccessRequest(ctx context.Context, event history.AccessEvent,
 	if err == nil {
 		if bearer != "" {
 			request.Header.Set("Authorization", "Bearer "+bearer)
+		}
+		if version != "" {
+			request.Header.Set("Bitlark-If-Version", version)
 		}
 		received, err = l.transport.RoundTrip(request)
 	}
