@@ -32,4 +32,4 @@ A review found that the fault model stated them as assumptions, without a proof.
 The second needed no rare timing: a hedged swap waits for a member that is down, and reached it after its start. Canceling such calls at each dial was not built, because a paused process can pass the cancellation.
 
 **Cost.** After an election of an external etcd, new broadcasts and forced failovers wait 2 s and etcd's election timeout, by calculation. After `etcd init` the wait was about 2 s. A takeover by a running holder does not wait.
-A proxy that keeps a node's connection open across a restart of etcd still hides that start.
+A proxy that keeps a node's connection open [needed another rule](bug-external-etcd-behind-a-proxy.md).

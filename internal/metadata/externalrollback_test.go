@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -11,11 +12,13 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
 // leaseResolution is twice the unit in which etcd reports the lifetime of a lease. No number is assigned that soon after an election.
 const leaseResolution = 2 * time.Second
+
+const uptimeLeaseID = 0x6269746c61726b
 
 func startExternalEtcd(t *testing.T) *metadatatest.Etcd {
 	etcd := metadatatest.StartEmptyEtcd(t, 1)
@@ -154,18 +157,66 @@ func TestNodeDetectsAStartOfAnExternalEtcdBehindAProxy(t *testing.T) {
 	}
 	time.Sleep(leaseResolution)
 	previousExpiry := swapAndReadExpiry("first")
-	const uptimeLeaseID = 0x6269746c61726b
+	record := getRecord(t, client, "second")
 	_, err := etcdClient.KeepAliveOnce(t.Context(), uptimeLeaseID)
 	requireSuccess(t, err)
-	expiry := swapAndReadExpiry("second")
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expiry == previousExpiry {
-			t.Error("an epoch without a seal was swapped before the node had detected the start")
-		}
-	})
-	etcd.StartClient(t, newMember("new"))
+	_, isSwapped, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true})
+	if requireSuccess(t, err); isSwapped {
+		t.Error("the swap was applied under the minimum number from before the start")
+	}
 	if swapAndReadExpiry("third") == previousExpiry {
-		t.Error("a new connection has detected no start, so the renewal does not simulate one")
+		t.Error("an epoch without a seal was swapped before the node had detected the start")
+	}
+}
+
+// Key changes and takedowns also count from the minimum number.
+func TestIdleNodeDetectsAStartOfAnExternalEtcdBehindAProxy(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client := etcd.StartClient(t, newMember("a"))
+	time.Sleep(2 * leaseResolution)
+	_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID)
+	requireSuccess(t, err)
+	testwait.WaitUntil(t, 10*store.LeaseRenewalInterval, func() error {
+		if getRecord(t, client, "s").Store.ColdStartMinimum == 0 {
+			return errors.New("cold-start minimum = 0, expected a raise")
+		}
+		return nil
+	})
+}
+
+// slowConn delays its writes once isSlow is set.
+type slowConn struct {
+	net.Conn
+	isSlow *atomic.Bool
+}
+
+func (c slowConn) Write(data []byte) (int, error) {
+	if c.isSlow.Load() {
+		time.Sleep(1100 * time.Millisecond)
+	}
+	return c.Conn.Write(data)
+}
+
+// The measurement is then wider than the resolution of the lease. A raise at each swap would let none succeed.
+func TestSlowAnswersOfAnExternalEtcdAreNoStart(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	var isSlow atomic.Bool
+	options := etcd.NewOptions(t, newMember("a"))
+	dial := options.Dial
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		return slowConn{connection, &isSlow}, err
+	}
+	client := metadatatest.StartClient(t, options)
+	time.Sleep(3 * leaseResolution)
+	swapWithOptions(t, client, getRecord(t, client, "first"), metadata.SwapOptions{IsUnsealed: true})
+	record := getRecord(t, client, "second")
+	isSlow.Store(true)
+	_, isSwapped, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true})
+	if isSlow.Store(false); !isSwapped {
+		t.Errorf("the swap has failed with error %v, expected no conflict", err)
 	}
 }
 

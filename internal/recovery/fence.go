@@ -109,7 +109,7 @@ func (m *Participant) guardHistory(ctx context.Context) error {
 			// Any verified transaction is such a check, and a server sends one for each renewal of its access lease.
 			delay = store.LeaseRenewalInterval - time.Since(m.etcd.GetVerificationTime())
 			if delay > 0 && m.etcd.CheckHistoryIntact() == nil {
-				_ = m.etcd.DetectColdStart(ctx) // As in checkHistory.
+				_ = m.etcd.ConfirmUptime(ctx) // As in checkHistory.
 				m.node.SampleRoster()
 				continue
 			}
@@ -130,7 +130,7 @@ func (m *Participant) guardHistory(ctx context.Context) error {
 func (m *Participant) checkHistory(ctx context.Context) error {
 	_, loss := m.etcd.CommitAtPosition(ctx, store.ReadAccess)
 	if loss == nil {
-		_ = m.etcd.DetectColdStart(ctx) // A full etcd must not keep the node from joining. A swap that needs the minimum number repeats the call.
+		_ = m.etcd.ConfirmUptime(ctx) // A full etcd must not keep the node from joining. A swap that needs the minimum number repeats the call.
 	}
 	if !errors.Is(loss, store.ErrHistoryLost) {
 		return loss

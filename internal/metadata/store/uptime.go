@@ -37,7 +37,14 @@ type uptimeMonitor struct {
 	// changeCount counts the connections that have first answered or have ended. A restart causes both.
 	changeCount  atomic.Int64
 	checkedCount atomic.Int64
-	checkLock    *semaphore.Weighted
+	// requestCount counts the calls of ConfirmUptime, and confirmedCount those that have preceded a completed measurement.
+	requestCount   atomic.Int64
+	confirmedCount atomic.Int64
+
+	checkLock *semaphore.Weighted // Guards lastExpiry and measuredAt.
+	// lastExpiry is this node's newest measurement that ColdStartKey covers. measuredAt is its start.
+	lastExpiry leaseExpiry
+	measuredAt time.Time
 	// detectableAt is the time from which a new leader's leaseExpiry cannot overlap the stored one.
 	detectableAt atomic.Pointer[time.Time]
 }
@@ -61,16 +68,60 @@ func (c coldStartCheck) GetRequestMetadata(ctx context.Context, _ ...string) (ma
 	return nil, nil
 }
 
-// WaitUntilStartIsDetectable is DetectColdStart, and then waits until any later start of an external etcd raises ColdStartKey.
-// That takes a few seconds after an election.
-func (c *Conn) WaitUntilStartIsDetectable(ctx context.Context) error {
-	if err := c.DetectColdStart(ctx); err != nil {
+// ConfirmUptime is DetectColdStart, but also detects a start that has changed no connection, as behind a proxy. Concurrent calls
+// share one request.
+func (c *Conn) ConfirmUptime(ctx context.Context) error {
+	if !c.isExternal {
+		return nil
+	}
+	if err := c.measureUptimeAgain(ctx); err != nil {
+		return fmt.Errorf("check whether etcd has restarted: %w", err)
+	}
+	return c.DetectColdStart(ctx)
+}
+
+// measureUptimeAgain counts a change unless the leader is older than this node's last measurement. It does not use uptimeKey, so
+// neither a slow answer nor the clock of another node raises ColdStartKey at each call.
+func (c *Conn) measureUptimeAgain(ctx context.Context) error {
+	monitor := &c.uptime
+	requestNumber := monitor.requestCount.Add(1)
+	if err := monitor.checkLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	if detectableAt := c.uptime.detectableAt.Load(); detectableAt != nil && !timing.SleepFor(ctx, time.Until(*detectableAt)) {
-		return fmt.Errorf("etcd has just elected a leader: %w", ctx.Err())
+	defer monitor.checkLock.Release(1)
+	if monitor.confirmedCount.Load() >= requestNumber || monitor.checkedCount.Load() != monitor.changeCount.Load() {
+		return nil // In the second case, the measurement of DetectColdStart follows.
 	}
+	requestCount, startedAt := monitor.requestCount.Load(), time.Now()
+	current, err := c.measureUptimeLease(ctx)
+	if err != nil {
+		return err
+	}
+	latestElectionTime := current.Latest.Add(-uptimeLeaseTTLSeconds * time.Second)
+	if current.Earliest.Before(monitor.lastExpiry.Latest) && latestElectionTime.Before(monitor.measuredAt) {
+		monitor.lastExpiry, monitor.measuredAt = current, startedAt
+	} else {
+		monitor.changeCount.Add(1)
+	}
+	monitor.confirmedCount.Store(requestCount)
 	return nil
+}
+
+// WaitUntilStartIsDetectable is ConfirmUptime, and then waits until any later start of an external etcd raises ColdStartKey.
+// That takes a few seconds after an election. The wait is followed by another ConfirmUptime.
+func (c *Conn) WaitUntilStartIsDetectable(ctx context.Context) error {
+	for {
+		if err := c.ConfirmUptime(ctx); err != nil {
+			return err
+		}
+		detectableAt := c.uptime.detectableAt.Load()
+		if detectableAt == nil || !time.Now().Before(*detectableAt) {
+			return nil
+		}
+		if !timing.SleepFor(ctx, time.Until(*detectableAt)) {
+			return fmt.Errorf("etcd has just elected a leader: %w", ctx.Err())
+		}
+	}
 }
 
 // adoptStoredExpiry follows a read or a write of uptimeKey.
@@ -99,6 +150,7 @@ func (c *Conn) DetectColdStart(ctx context.Context) error {
 	return nil
 }
 
+// compareUptime requires checkLock.
 func (c *Conn) compareUptime(ctx context.Context) error {
 	keys, err := ReadKeys(ctx, func(ctx context.Context, reads ...clientv3.Op) (TransactionResult, error) {
 		return c.CommitAtPosition(ctx, ReadAccess, reads...)
@@ -108,6 +160,7 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 	}
 	stored, storedErr := DecodeRead[leaseExpiry](keys[uptimeKey])
 	minNumber, minNumberErr := DecodeRead[uint64](keys[ColdStartKey])
+	startedAt := time.Now()
 	current, err := c.measureUptimeLease(ctx)
 	if err = errors.Join(storedErr, minNumberErr, err); err != nil {
 		return err
@@ -116,6 +169,7 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 	if current.Earliest.Before(stored.Latest) && stored.Earliest.Before(current.Latest) &&
 		current.Latest.Sub(current.Earliest) <= maxExpiryError {
 		c.uptime.adoptStoredExpiry(stored)
+		c.uptime.lastExpiry, c.uptime.measuredAt = current, startedAt
 		return nil
 	}
 	// If the condition fails, another node has raised the minimum number since the read.
@@ -124,6 +178,9 @@ func (c *Conn) compareUptime(ctx context.Context) error {
 		[]clientv3.Op{clientv3.OpGet(uptimeKey)}))
 	if err != nil {
 		return err
+	}
+	if result.Responses[0].GetResponseTxn().Succeeded {
+		c.uptime.lastExpiry, c.uptime.measuredAt = current, startedAt
 	}
 	responses := result.Responses[0].GetResponseTxn().Responses
 	if stored, err = DecodeRead[leaseExpiry](responses[len(responses)-1]); err == nil {
