@@ -55,6 +55,9 @@ type PublisherOptions struct {
 	Transport http.RoundTripper
 	// OnRetry, if set, is called during PublishSegment and PublishParts with each failure that they handle themselves. Calls do not overlap.
 	OnRetry func(cause error)
+	// GetInputWarning, if set, is called for each heartbeat, from any goroutine. The stream's health shows a result other than
+	// "", which describes the media that the caller has dropped.
+	GetInputWarning func() string
 }
 
 // Segment is one upload.
@@ -142,6 +145,9 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if options.OnRetry == nil {
 		options.OnRetry = func(error) {}
 	}
+	if options.GetInputWarning == nil {
+		options.GetInputWarning = func() string { return "" }
+	}
 	state := &broadcastState{baseURLs: options.URLs, renditionPublishers: make(map[string]*RenditionPublisher)}
 	publisher := &Publisher{options: options, broadcastState: state, hedgeDelay: maxUploadHedgeDelay}
 	if err := publisher.SetRenditions(options.Renditions); err != nil {
@@ -199,6 +205,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			p.recordAcknowledgement(result, request)
 			return result.Number, nil
 		}
+		err = p.reviseRejection(err, p.indexedBroadcastID)
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
 		canRetry := ctx.Err() == nil && p.resolveRejection(err)
 		if canRetry && hasProblemType(err, api.ProblemBroadcastEnded) {
@@ -237,7 +244,8 @@ func (p *Publisher) computeUploadDeadline(completedAt time.Time) time.Time {
 	return time.Now().Add(timeout)
 }
 
-// Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s.
+// Close ends the broadcast. If it fails, the cluster ends the broadcast after 90 s. With a ctx that has ended, it
+// only releases the connections.
 func (p *Publisher) Close(ctx context.Context) error {
 	defer closeDefaultTransport(p.options.Transport)
 	p.backup.cancelRequest()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -64,7 +65,7 @@ func (p *Publisher) renewBroadcast(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err = p.sendOpenRequest(ctx, false); hasProblemType(err, api.ProblemBroadcastReplaced, api.ProblemStreamBusy) {
+	if _, err = p.sendOpenRequest(ctx, false); ctx.Err() == nil && hasProblemType(err, api.ProblemBroadcastReplaced, api.ProblemStreamBusy) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.replacedErr = err
@@ -75,18 +76,37 @@ func (p *Publisher) renewBroadcast(ctx context.Context) error {
 // sendOpenRequest opens the current broadcast, or a new one if the cluster has ended that one without a successor.
 // With isWaiting, stream health does not count the answer api.ProblemStreamBusy.
 func (p *Publisher) sendOpenRequest(ctx context.Context, isWaiting bool) (api.OpenResult, error) {
-	for {
+	for attemptCount := 1; ; attemptCount++ {
 		broadcastID := p.GetBroadcastID()
 		request := p.newRequest(http.MethodPut, broadcastID, maxUploadHedgeDelay)
 		request.header.Set(api.HeaderWaiting, strconv.FormatBool(isWaiting))
+		if warning := p.options.GetInputWarning(); warning != "" {
+			request.header.Set(api.HeaderInputWarning, url.QueryEscape(warning))
+		}
 		request.onRetry = func(error) {} // PublisherOptions.OnRetry need not allow concurrent calls.
 		result, err := request.sendUntilFinal(ctx)
 		if err == nil {
 			p.setUploadURLs(result.UploadURLs, request)
 		}
-		if !hasProblemType(err, api.ProblemBroadcastEnded, api.ProblemBroadcastInterrupted) {
+		// The cause of ctx can be the problem of another request.
+		if err = p.reviseRejection(err, broadcastID); ctx.Err() != nil || !hasProblemType(err, api.ProblemBroadcastEnded, api.ProblemBroadcastInterrupted) {
 			return result.OpenResult, err
 		}
-		p.replaceBroadcastID(broadcastID)
+		if p.replaceBroadcastID(broadcastID); attemptCount > 1 {
+			timing.SleepFor(ctx, min(computeBackoff(attemptCount), api.HeartbeatInterval))
+		}
 	}
+}
+
+// reviseRejection takes the result of a request for broadcastID. If the Publisher has since drawn another ID, the broadcast
+// that the cluster reports in its place may be the Publisher's own, so the rejection proves only the end of broadcastID.
+func (p *Publisher) reviseRejection(err error, broadcastID string) error {
+	switch {
+	case err == nil || broadcastID == p.GetBroadcastID():
+	case hasProblemType(err, api.ProblemBroadcastReplaced):
+		return api.NewProblem(http.StatusConflict, api.ProblemBroadcastEnded, "broadcast %q has ended", broadcastID)
+	case hasProblemType(err, api.ProblemStreamBusy):
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted, "broadcast %q has ended", broadcastID)
+	}
+	return err
 }

@@ -271,6 +271,7 @@ func (w *partWindow) resolveHead(ctx context.Context) error {
 		return nil
 	}
 	head.endRequest()
+	err = p.reviseRejection(err, p.indexedBroadcastID)
 	problem, isProblem := errors.AsType[*Problem](err)
 	switch {
 	case ctx.Err() != nil:

@@ -30,8 +30,9 @@ const (
 const (
 	HeaderDuration      = "Bitlark-Duration"
 	HeaderBitrate       = "Bitlark-Bitrate"
-	HeaderWaiting       = "Bitlark-Waiting"    // "true" on an open request that its client repeats after ProblemStreamBusy.
-	HeaderRequestID     = "Bitlark-Request-Id" // Set by a directory node, on each of its attempts of one upload.
+	HeaderInputWarning  = "Bitlark-Input-Warning" // On an open request: query-escaped text for the stream's health.
+	HeaderWaiting       = "Bitlark-Waiting"       // "true" on an open request that its client repeats after ProblemStreamBusy.
+	HeaderRequestID     = "Bitlark-Request-Id"    // Set by a directory node, on each of its attempts of one upload.
 	HeaderSegment       = "Bitlark-Segment"
 	HeaderGap           = "Bitlark-Gap"
 	HeaderDiscontinuity = "Bitlark-Discontinuity"

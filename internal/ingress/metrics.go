@@ -13,6 +13,8 @@ const (
 	resultDisconnected  = "disconnected"
 	resultOverloaded    = "overloaded"
 	resultUnavailable   = "unavailable"
+	resultRateLimit     = "rate-limit"
+	resultInvalidInput  = "invalid-input"
 	resultInternalError = "internal-error"
 )
 
@@ -66,7 +68,7 @@ func classifyResult(err error) string {
 	case errors.Is(err, ErrUnavailable):
 		return resultUnavailable
 	case errors.Is(err, errRateLimit):
-		return "rate-limit"
+		return resultRateLimit
 	case errors.Is(err, errTimeout):
 		return "timeout"
 	case errors.Is(err, errShutdown):
@@ -74,5 +76,5 @@ func classifyResult(err error) string {
 	case isNetworkError, errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return resultDisconnected
 	}
-	return "invalid-input"
+	return resultInvalidInput
 }

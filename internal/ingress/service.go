@@ -55,7 +55,7 @@ func (s *Service) ServeConnection(ctx context.Context, protocol string, connecti
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { cancel(errShutdown) })()
 	defer context.AfterFunc(connectionContext, func() { connection.Close() })()
-	current := &session{Service: s, protocol: protocol, connection: connection, cancel: cancel}
+	current := &session{Service: s, protocol: protocol, connection: connection, cancel: cancel, warningLog: rate.NewLimiter(rate.Every(time.Minute), 5)}
 	current.logger = s.options.Logger.With("protocol", protocol, "address", connection.RemoteAddr().String())
 	err := RecoverPanic(func() error { return current.runSession(connectionContext) })
 	result, level := classifyResult(err), slog.LevelWarn

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
@@ -19,7 +21,10 @@ const (
 	// handshakeTimeout bounds the time until the encoder's key, and openTimeout the cluster's answer to it.
 	handshakeTimeout = 10 * time.Second
 	openTimeout      = 10 * time.Second
-	maxKeyLength     = 256
+	// rejectionHoldDuration is how long a connection that the cluster has rejected counts as a handshake. It bounds the rate
+	// at which one address uses up the ports for connections to a directory node.
+	rejectionHoldDuration = time.Second
+	maxKeyLength          = 256
 )
 
 // session is the state of one call of ServeConnection.
@@ -33,6 +38,15 @@ type session struct {
 	isAuthenticated bool
 	// openDuration includes the wait for the replacement of a half-open connection.
 	openDuration time.Duration
+	warnings     inputWarnings
+	warningLog   *rate.Limiter
+	// limitRejection is the cluster's latest 429.
+	limitRejection atomic.Pointer[timedError]
+}
+
+type timedError struct {
+	err error
+	at  time.Time
 }
 
 func (s *session) runSession(ctx context.Context) error {
@@ -40,9 +54,10 @@ func (s *session) runSession(ctx context.Context) error {
 	if err != nil {
 		return s.rejectConnection(ctx, err)
 	}
-	defer removeHandshake()
+	defer func() { removeHandshake() }()
 	publisher, err := s.readCredentials()
 	if err == nil {
+		defer releasePublisher(ctx, publisher)
 		err = s.admission.addBroadcast()
 	}
 	if err != nil {
@@ -50,6 +65,8 @@ func (s *session) runSession(ctx context.Context) error {
 	}
 	defer s.admission.removeBroadcast()
 	if err := s.openBroadcast(ctx, publisher); err != nil {
+		time.AfterFunc(rejectionHoldDuration, removeHandshake)
+		removeHandshake = func() {}
 		return s.rejectConnection(ctx, err)
 	}
 	removeHandshake()
@@ -58,6 +75,13 @@ func (s *session) runSession(ctx context.Context) error {
 	s.countBroadcasts(1)
 	defer s.countBroadcasts(-1)
 	return s.publishMedia(ctx, publisher)
+}
+
+// releasePublisher closes the connections of publisher, without ending its broadcast.
+func releasePublisher(ctx context.Context, publisher *client.Publisher) {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	_ = publisher.Close(ctx) // It sends no request.
 }
 
 func (s *session) countBroadcasts(change int64) {
@@ -83,7 +107,10 @@ func (s *session) readCredentials() (*client.Publisher, error) {
 		return nil, err
 	}
 	s.logger = s.logger.With("stream", stream)
-	publisher, err := client.NewPublisher(client.PublisherOptions{URLs: s.options.DirectoryURLs, Stream: stream, Key: key, Transport: s.options.Transport})
+	publisher, err := client.NewPublisher(client.PublisherOptions{
+		URLs: s.options.DirectoryURLs, Stream: stream, Key: key, Transport: s.options.Transport,
+		OnRetry: s.recordRetry, GetInputWarning: s.warnings.describeRecentWarnings,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
@@ -111,7 +138,7 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 	}
 	uploads := &uploadGroup{publisher: publisher, startUploader: func(target partPublisher) *uploader {
 		started := newUploader(target, s.metrics, s.options.MaxSegmentBytes)
-		startTask(func() error { return started.uploadQueue(uploadContext, s.reportDroppedParts) })
+		startTask(func() error { return s.explainUploadError(started.uploadQueue(uploadContext, s.reportDroppedParts)) })
 		return started
 	}}
 	input := newReceiver(ctx, s, uploads)
@@ -119,6 +146,7 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 		if err := publisher.SendHeartbeats(ctx, input.takeActivity); ctx.Err() == nil {
 			return classifyClusterError(err)
 		}
+		s.reportRefusal(ctx, publisher)
 		return nil
 	})
 	readError := input.receiveMedia(ctx)
@@ -132,7 +160,42 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 
 func (s *session) reportDroppedParts(cause error) {
 	s.metrics.losses.WithLabelValues(s.protocol).Inc()
+	s.warnings.recordWarning("the cluster has dropped the rest of a segment")
 	s.logger.Warn("the rest of a segment is dropped", "error", cause)
+}
+
+// reportWarning counts media that viewers do not get as the encoder has sent it.
+func (s *session) reportWarning(cause string) {
+	if s.warnings.recordWarning(cause) && s.warningLog.Allow() {
+		s.logger.Warn("input has a problem", "cause", cause)
+	}
+}
+
+// reportRefusal sends one more heartbeat if the cause of ctx is the encoder's input, so that the stream's health has it.
+func (s *session) reportRefusal(ctx context.Context, publisher *client.Publisher) {
+	cause := context.Cause(ctx)
+	if result := classifyResult(cause); errors.Is(cause, context.Canceled) || (result != resultInvalidInput && result != resultRateLimit) {
+		return
+	}
+	s.warnings.recordWarning("the ingress has closed the connection: " + cause.Error())
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*api.HeartbeatInterval)
+	defer cancel()
+	_ = publisher.SendHeartbeats(ctx, func() bool { return true }) // The log has the cause in any case.
+}
+
+func (s *session) recordRetry(cause error) {
+	if problem, isProblem := errors.AsType[*client.Problem](cause); isProblem && problem.Status == http.StatusTooManyRequests {
+		s.limitRejection.Store(&timedError{problem, time.Now()})
+		s.reportWarning("the cluster delays the uploads: " + problem.Detail)
+	}
+}
+
+// explainUploadError attributes an expired part to the limit that has delayed it or its predecessors.
+func (s *session) explainUploadError(err error) error {
+	if latest := s.limitRejection.Load(); latest != nil && errors.Is(err, ErrUnavailable) && time.Since(latest.at) < client.DefaultMaxBacklog/3 {
+		return classifyClusterError(latest.err)
+	}
+	return err
 }
 
 // classifyClusterError wraps an error of a client.Publisher in the matching error of this package.

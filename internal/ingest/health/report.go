@@ -13,7 +13,7 @@ import (
 // Selection is a set of streams: the union of what its fields select.
 type Selection struct {
 	IncludesAll bool
-	// IncludesTroubled selects the streams with a dropped or rejected upload, or an overdue save. It also
+	// IncludesTroubled selects the streams with a dropped or rejected upload, an input warning, or an overdue save. It also
 	// selects those that another server has recently saved, because that one reports them as overdue.
 	IncludesTroubled bool
 	Names            []string
@@ -24,6 +24,8 @@ type Report struct {
 	api.StreamHealth
 	// OverdueOwner made the last save and has not made the next in time, or is "". It may no longer be the owner.
 	OverdueOwner cluster.NodeID `json:"overdue_owner,omitempty"`
+	// InputWarning is also among the warnings of Media.
+	InputWarning *InputWarning `json:"input_warning,omitempty"`
 }
 
 // IsOverdue is valid once the reports of all nodes are merged.
@@ -41,10 +43,13 @@ func (t *Tracker) ListReports(selection Selection) Reports {
 	for stream, e := range t.entries {
 		age, isTakenOver := now.Sub(e.savedAt), now.Sub(e.tookOverAt) <= segment.WindowDuration
 		isOverdue := age > e.newest.Duration+timeouts.FreshnessBound && age <= segment.WindowDuration
-		if selection.IncludesAll || selection.IncludesTroubled && (isOverdue || isTakenOver || len(e.failures) > 0) || slices.Contains(selection.Names, stream) {
+		if selection.IncludesAll || selection.IncludesTroubled && (isOverdue || isTakenOver || len(e.failures) > 0 || e.inputWarning != "") || slices.Contains(selection.Names, stream) {
 			report := Report{StreamHealth: e.describeHealth(now)}
 			if isOverdue {
 				report.OverdueOwner = t.self
+			}
+			if e.inputWarning != "" {
+				report.setInputWarning(&InputWarning{e.inputWarning, measureAge(e.warnedAt, now)})
 			}
 			reports[stream] = report
 		}
@@ -84,6 +89,10 @@ func (r Reports) MergeReports(others Reports) {
 		if rejection := other.LastRejection; rejection != nil && (merged.LastRejection == nil || rejection.AgeSeconds < merged.LastRejection.AgeSeconds) {
 			merged.LastRejection = rejection
 		}
+		if warning := other.InputWarning; warning != nil && (merged.InputWarning == nil || warning.AgeSeconds < merged.InputWarning.AgeSeconds) {
+			merged.InputWarning = warning
+		}
+		merged.setInputWarning(merged.InputWarning)
 		merged.DroppedUploadCount += other.DroppedUploadCount
 		merged.RejectedUploadCount += other.RejectedUploadCount
 		r[stream] = merged

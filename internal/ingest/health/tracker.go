@@ -58,6 +58,9 @@ type entry struct {
 	rejection  api.UploadRejection
 	rejectedAt time.Time
 	failures   []failureBucket // Ascending by time.
+	// inputWarning is the latest one of the publisher.
+	inputWarning string
+	warnedAt     time.Time
 }
 
 // bitrateMeter averages the latest segments.
@@ -181,7 +184,10 @@ func (t *Tracker) removeExpired(now time.Time) {
 		if e.savedAt.IsZero() && len(e.failures) > 0 {
 			t.unsavedCount++
 		}
-		return len(e.failures) == 0 && now.Sub(e.savedAt) > segment.WindowDuration
+		if now.Sub(e.warnedAt) > segment.WindowDuration {
+			e.inputWarning = ""
+		}
+		return len(e.failures) == 0 && e.inputWarning == "" && now.Sub(e.savedAt) > segment.WindowDuration
 	})
 }
 

@@ -29,11 +29,12 @@ type Options struct {
 type handlers struct {
 	publisher ingest.Publisher
 	bodies    *requestbody.Reader
+	uploads   *health.Tracker
 }
 
 // RegisterRoutes adds the routes of publishers to mux.
 func RegisterRoutes(mux *access.Mux, options Options) {
-	h := handlers{options.Publisher, requestbody.NewReader(options.Keys, keyCheckTimeout, options.MaxSegmentBytes, options.UploadBudget)}
+	h := handlers{options.Publisher, requestbody.NewReader(options.Keys, keyCheckTimeout, options.MaxSegmentBytes, options.UploadBudget), options.Uploads}
 	for route, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		api.RouteUpload: h.serveUpload, api.RouteUploadPart: h.serveUpload,
 		api.RouteOpenBroadcast: h.serveOpenBroadcast, api.RouteEndBroadcast: h.serveEndBroadcast,
@@ -72,6 +73,7 @@ func (h handlers) serveOpenBroadcast(writer http.ResponseWriter, request *http.R
 	}
 	result, err := h.publisher.OpenBroadcast(request.Context(), request.PathValue("stream"), api.GetBearerToken(request.Header), broadcastID)
 	if err == nil {
+		h.uploads.RecordInputWarning(request)
 		api.WriteDocument(writer, http.StatusOK, result)
 	}
 	return err

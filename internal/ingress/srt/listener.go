@@ -39,17 +39,24 @@ type Listener struct {
 	encryption Encryption
 }
 
-// Listen opens address, with one socket for each processor. Serve closes them.
+// Listen opens address, with one socket for each processor. Serve closes them. The first socket binds the address
+// exclusively and shares it only afterwards, so that Listen fails if another process has the port.
 func Listen(ctx context.Context, address string, encryption Encryption) (*Listener, error) {
 	listener := &Listener{encryption: encryption}
+	var config net.ListenConfig
 	for range min(runtime.NumCPU(), maxSocketCount) {
-		opened, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(ctx, "udp", address)
+		opened, err := config.ListenPacket(ctx, "udp", address)
 		if err != nil {
 			listener.closeSockets()
 			return nil, err
 		}
 		socket := opened.(*net.UDPConn)
 		listener.sockets, address = append(listener.sockets, socket), socket.LocalAddr().String()
+		raw, err := socket.SyscallConn()
+		if config.Control = sharePort; err != nil || sharePort("", "", raw) != nil {
+			listener.closeSockets()
+			return nil, fmt.Errorf("the UDP socket of %s does not accept SO_REUSEPORT", address)
+		}
 		_ = socket.SetReadBuffer(socketBufferBytes) // Retransmissions cover a smaller buffer.
 		// Only the call for the socket's address family succeeds.
 		if ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true) != nil {

@@ -9,14 +9,23 @@ import (
 	"time"
 
 	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/time/rate"
+
+	"bitlark.example/bitlark/internal/notify"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	// tickInterval is SRT's period of acknowledgements. A connection reads its inbox only that often, which saves most wake-ups.
 	tickInterval       = 10 * time.Millisecond
-	keepAliveInterval  = time.Second
+	keepAliveInterval  = 500 * time.Millisecond
 	minRequestInterval = 2 * tickInterval
 	initialRoundTrip   = 100 * time.Millisecond
+	// maxAnswerAge separates a clean stop from a broken link. libsrt also sends a shutdown packet after 5 s without a packet
+	// from its peer, and that packet has no reason.
+	maxAnswerAge = 2500 * time.Millisecond
+	// maxBytesPerSecond bounds the CPU time that one connection can use with input that yields no media.
+	maxBytesPerSecond = 25 << 20
 )
 
 var errCallerShutdown = errors.New("SRT caller has shut down")
@@ -38,6 +47,8 @@ type receiver struct {
 	confirmedNumber              int64
 	roundTrip, roundTripVariance time.Duration
 	keptAliveAt                  time.Time
+	// reachedAt is when the latest acknowledgement that the caller has answered was sent, or zero.
+	reachedAt time.Time
 }
 
 type acknowledgement struct {
@@ -49,6 +60,7 @@ type acknowledgement struct {
 func (r *receiver) receiveDatagrams() error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	limiter := rate.NewLimiter(maxBytesPerSecond, maxBytesPerSecond)
 	for receivedAt := time.Now(); ; {
 		select {
 		case <-r.closed:
@@ -57,7 +69,11 @@ func (r *receiver) receiveDatagrams() error {
 		}
 		now := time.Now()
 		for datagram := range r.inbox.takeDatagrams() {
-			if err := r.handleDatagram(datagram, now); err != nil {
+			if notify.IsClosed(r.closed) {
+				return net.ErrClosed
+			} else if !limiter.AllowN(now, len(datagram)) {
+				return fmt.Errorf("SRT caller sends over %d bytes/s, expected a bitrate in real time (ffmpeg: -re)", maxBytesPerSecond)
+			} else if err := r.handleDatagram(datagram, now); err != nil {
 				return err
 			}
 			receivedAt = now
@@ -82,6 +98,9 @@ func (r *receiver) handleDatagram(datagram []byte, now time.Time) error {
 			return r.window.addPacket(header.PacketSequenceNumber.Val(), r.current.Data(), now)
 		}
 	case header.ControlType == packet.CTRLTYPE_SHUTDOWN:
+		if age := now.Sub(r.reachedAt); !r.reachedAt.IsZero() && age > maxAnswerAge {
+			return fmt.Errorf("SRT caller has shut down %v after the last packet that has reached it: %w", age.Round(tickInterval), io.ErrUnexpectedEOF)
+		}
 		return errCallerShutdown
 	case header.ControlType == packet.CTRLTYPE_HANDSHAKE:
 		r.sendHandshake()
@@ -101,7 +120,7 @@ func (r *receiver) confirmAcknowledgement(count uint32, now time.Time) {
 	sample := max(now.Sub(sent.sentAt)-tickInterval/2, time.Millisecond) // The answer has waited in the inbox.
 	r.roundTripVariance += ((sample - r.roundTrip).Abs() - r.roundTripVariance) / 4
 	r.roundTrip += (sample - r.roundTrip) / 8
-	r.confirmedNumber = max(r.confirmedNumber, sent.number)
+	r.confirmedNumber, r.reachedAt = max(r.confirmedNumber, sent.number), timing.GetLater(r.reachedAt, sent.sentAt)
 }
 
 func (r *receiver) refreshKey(encoded []byte) error {
@@ -127,16 +146,14 @@ func (r *receiver) handleTick(now time.Time) error {
 	if bounds := r.window.takeRequests(now, max((r.roundTrip+4*r.roundTripVariance)/2, minRequestInterval)); bounds != nil {
 		r.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: bounds})
 	}
-	if number := r.window.nextNumber; number != r.confirmedNumber {
+	// An idle connection is kept alive by acknowledgements, because the caller answers those.
+	if number := r.window.nextNumber; number != r.confirmedNumber || now.Sub(r.keptAliveAt) >= keepAliveInterval {
 		r.acknowledgementCount++
 		r.acknowledgements[uint8(r.acknowledgementCount)], r.keptAliveAt = acknowledgement{number, now}, now
 		r.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: r.acknowledgementCount}, &packet.CIFACK{
 			LastACKPacketSequenceNumber: wrapNumber(number), AvailableBufferSize: maxHeldCount,
 			RTT: uint32(r.roundTrip.Microseconds()), RTTVar: uint32(r.roundTripVariance.Microseconds()),
 		})
-	} else if now.Sub(r.keptAliveAt) >= keepAliveInterval {
-		r.keptAliveAt = now
-		r.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{})
 	}
 	return nil
 }
