@@ -89,7 +89,7 @@ func (e effects) SendStored(to cluster.NodeID, message *logpb.Message, key segme
 		}
 		switch {
 		case to == s.options.Self.ID:
-			s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
+			s.postToNode(classProgress, func(node *ownership.Node, now time.Time) { node.HandleMessage(now, to, message, body) })
 		case message.GetFetched() != nil: // Its grant has charged the bytes.
 			s.sendMessage(to, message, body)
 		default:
@@ -111,7 +111,7 @@ func (e effects) WriteEntry(entry segmentlog.Entry) {
 		if err != nil {
 			s.options.Logger.Error("segment write failed", "stream", entry.Stream, "number", entry.Number, "error", err)
 		}
-		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleWriteResult(now, entry.Key, err) })
+		s.postToNode(classProgress, func(node *ownership.Node, now time.Time) { node.HandleWriteResult(now, entry.Key, err) })
 	})
 }
 
@@ -124,7 +124,7 @@ func (e effects) ReadRecord(stream string) {
 		defer cancel()
 		record, err := s.options.Metadata.GetStream(ctx, stream)
 		s.metrics.countMetadataCall("read", err)
-		s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
+		s.postToNode(classProgress, func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
 	})
 }
 
@@ -135,7 +135,7 @@ func (e effects) SwapRecord(record metadata.StreamRecord, options metadata.SwapO
 		defer cancel()
 		current, swapped, err := s.options.Metadata.SwapStream(ctx, record, options)
 		s.metrics.countMetadataCall("swap", err)
-		s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
+		s.postToNode(classProgress, func(node *ownership.Node, now time.Time) {
 			node.HandleSwapResult(now, record.Stream, current, swapped, err)
 		})
 	})
@@ -160,8 +160,8 @@ func (e effects) ReportEpoch(record metadata.StreamRecord, reason ownership.Reas
 
 // receiver implements peer.Handler for one protocol.
 type receiver struct {
-	service     *Service
-	isHeartbeat bool
+	service *Service
+	class   eventClass
 }
 
 func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
@@ -176,13 +176,13 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 	case *logpb.Message_LeaseAnswer:
 		r.service.handleLeaseAnswer(from, kind.LeaseAnswer)
 	default:
-		r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
+		r.service.postToNode(r.class, func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
 	}
 }
 
 func (r receiver) HandleDisconnect(id cluster.NodeID) {
-	r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.isHeartbeat) })
+	r.service.postToNode(r.class, func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.class == classControl) })
 }
 
 // NeedsSession implements peer.RetentionHandler. A connection for segments keeps its congestion window for the next takeover.
-func (r receiver) NeedsSession(cluster.NodeID) bool { return !r.isHeartbeat }
+func (r receiver) NeedsSession(cluster.NodeID) bool { return r.class != classControl }

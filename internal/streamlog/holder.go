@@ -85,7 +85,11 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.SubmitRequest(now, queued) })
+	s.postToNode(classRequest, func(node *ownership.Node, now time.Time) {
+		if ctx.Err() == nil { // The caller may have left during the wait.
+			node.SubmitRequest(now, queued)
+		}
+	})
 	select {
 	case outcome := <-outcomes:
 		if outcome.NeedsKey {

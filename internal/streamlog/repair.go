@@ -24,5 +24,5 @@ type repairReceiver struct{ receiver }
 
 // HandleProgress implements peer.ProgressHandler.
 func (r repairReceiver) HandleProgress(from cluster.NodeID) {
-	r.service.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleFetchProgress(now, from) })
+	r.service.postToNode(classProgress, func(node *ownership.Node, now time.Time) { node.HandleFetchProgress(now, from) })
 }

@@ -137,6 +137,8 @@ type Service struct {
 	tasks       sync.WaitGroup // The I/O that the node has started.
 
 	relays relayTable
+	// events orders the users of mu.
+	events *eventQueue
 
 	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
 	node *ownership.Node
@@ -151,6 +153,7 @@ func New(options Options) (*Service, error) {
 		options:       options,
 		startedAt:     time.Now(),
 		routes:        newRouteCache(),
+		events:        newEventQueue(),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		diskReads:     semaphore.NewWeighted(maxDiskReads),
 		recordWrites:  semaphore.NewWeighted(maxRecordWrites),
@@ -180,9 +183,9 @@ func New(options Options) (*Service, error) {
 		s.takedowns.Store(stream, takedown)
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, true})
-	s.saves = newMessengers(options.Network, "ingest-save", saveConnectionCount, receiver{s, false})
-	s.repairs = newMessengers(options.Network, "ingest-repair", ownership.RepairConnectionCount, repairReceiver{receiver{service: s}})
+	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, classControl})
+	s.saves = newMessengers(options.Network, "ingest-save", saveConnectionCount, receiver{s, classProgress})
+	s.repairs = newMessengers(options.Network, "ingest-repair", ownership.RepairConnectionCount, repairReceiver{receiver{s, classRepair}})
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
@@ -201,6 +204,10 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 	})
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		s.events.runWorker(s.lifetime)
+		return nil
+	})
 	group.Go(func() error {
 		s.publishHints(ctx)
 		return nil
@@ -237,14 +244,7 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	})
 	for timing.WaitForTick(ctx, ownership.TickInterval) {
-		s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
-			node.ObserveQueueDelay(now, s.options.GetQueueDelay())
-			node.HandleTick(now)
-			s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
-			if growth := node.TakeSaveDelayGrowth(); growth > 0 {
-				s.options.Egress.PauseGrants(growth)
-			}
-		})
+		s.events.runEvent(classControl, func() { s.useNode(s.handleTick) })
 	}
 
 	s.mu.Lock()
@@ -254,6 +254,15 @@ func (s *Service) Run(ctx context.Context) error {
 	s.holders.closeConnections()
 	s.tasks.Wait()
 	return group.Wait()
+}
+
+func (s *Service) handleTick(node *ownership.Node, now time.Time) {
+	node.ObserveQueueDelay(now, max(s.options.GetQueueDelay(), s.events.getDelay(classRequest)))
+	node.HandleTick(now)
+	s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
+	if growth := node.TakeSaveDelayGrowth(); growth > 0 {
+		s.options.Egress.PauseGrants(growth)
+	}
 }
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
@@ -275,6 +284,16 @@ func (s *Service) getSummary() (summary ownership.Summary) {
 
 // runWithNodeLock calls use with exclusive access to the node, unless Run has stopped.
 func (s *Service) runWithNodeLock(use func(node *ownership.Node, now time.Time)) {
+	s.events.runEvent(classProgress, func() { s.useNode(use) })
+}
+
+// postToNode is runWithNodeLock for a caller that needs no result. The calls of one class keep their order.
+func (s *Service) postToNode(class eventClass, use func(node *ownership.Node, now time.Time)) {
+	s.events.postEvent(class, func() { s.useNode(use) })
+}
+
+// useNode runs as an event of s.events.
+func (s *Service) useNode(use func(node *ownership.Node, now time.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lifetime.Err() == nil {

@@ -1,0 +1,168 @@
+package streamlog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"bitlark.example/bitlark/internal/notify"
+)
+
+// eventClass is the priority of an event of the node. A lower class runs first.
+type eventClass int
+
+const (
+	// classControl has the ticks and the messages of the heartbeat connections, so the failure detector waits for at most one
+	// event of the work that it judges.
+	classControl eventClass = iota
+	// classProgress continues work that has begun, or only reads the node's state.
+	classProgress
+	// classRequest begins a save or a broadcast.
+	classRequest
+	// classRepair copies the window.
+	classRepair
+	eventClassCount
+)
+
+const (
+	// maxPostedEvents is the length of a class's queue at which postEvent blocks.
+	maxPostedEvents = 1024
+	// After maxOvertakeCount events of the classes between classControl and a waiting class, that class runs one.
+	maxOvertakeCount = 16
+)
+
+type event struct {
+	handle   func()
+	queuedAt time.Time
+	done     chan struct{} // Nil if no caller waits.
+}
+
+// eventQueue runs events one at a time, by class and then in order. A mutex would serve its callers in turn, and so give a
+// connection, which has one reader, one message for each round of thousands of requests. See journal/save-overload.md.
+type eventQueue struct {
+	wakeup chan struct{}
+
+	mu      sync.Mutex // Guards the fields below.
+	waiting [eventClassCount][]event
+	// overtakeCounts has the events that have preceded the first one of each class.
+	overtakeCounts [eventClassCount]int
+	// isBusy is true while an event runs or waits.
+	isBusy bool
+	// hasWorker is true while runWorker is active.
+	hasWorker bool
+}
+
+func newEventQueue() *eventQueue { return &eventQueue{wakeup: make(chan struct{}, 1)} }
+
+// runEvent returns after handle has run.
+func (q *eventQueue) runEvent(class eventClass, handle func()) { q.addEvent(class, handle, 0) }
+
+// postEvent waits for handle only if the queue of class is full.
+func (q *eventQueue) postEvent(class eventClass, handle func()) {
+	q.addEvent(class, handle, maxPostedEvents)
+}
+
+// addEvent runs handle itself if the queue is idle. Otherwise it waits for handle if at least maxLength events of class precede it.
+func (q *eventQueue) addEvent(class eventClass, handle func(), maxLength int) {
+	q.mu.Lock()
+	if !q.isBusy {
+		q.isBusy = true
+		q.mu.Unlock()
+		defer q.passToWorker()
+		handle()
+		return
+	}
+	added := event{handle: handle, queuedAt: time.Now()}
+	if len(q.waiting[class]) >= maxLength {
+		added.done = make(chan struct{})
+	}
+	q.waiting[class] = append(q.waiting[class], added)
+	q.mu.Unlock()
+	if added.done != nil {
+		<-added.done
+	}
+}
+
+// passToWorker ends the turn of a caller of addEvent.
+func (q *eventQueue) passToWorker() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch q.isBusy = q.selectClass() < eventClassCount; {
+	case !q.isBusy:
+	case q.hasWorker:
+		notify.SendSignal(q.wakeup)
+	default:
+		go q.drainEvents() // It ends with the last waiting event.
+	}
+}
+
+// runWorker runs the waiting events until ctx ends. Its stack stays large, unlike that of a goroutine for each burst.
+func (q *eventQueue) runWorker(ctx context.Context) {
+	setWorker := func(hasWorker bool) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.hasWorker = hasWorker
+	}
+	setWorker(true)
+	for {
+		select {
+		case <-q.wakeup:
+			q.drainEvents()
+		case <-ctx.Done():
+			if setWorker(false); len(q.wakeup) > 0 {
+				<-q.wakeup
+				q.drainEvents()
+			}
+			return
+		}
+	}
+}
+
+func (q *eventQueue) drainEvents() {
+	for next, found := q.takeEvent(); found; next, found = q.takeEvent() {
+		if next.handle(); next.done != nil {
+			close(next.done)
+		}
+	}
+}
+
+func (q *eventQueue) takeEvent() (next event, found bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	class := q.selectClass()
+	if q.isBusy = class < eventClassCount; !q.isBusy {
+		return event{}, false
+	}
+	next, q.waiting[class][0] = q.waiting[class][0], event{}
+	q.waiting[class], q.overtakeCounts[class] = q.waiting[class][1:], 0
+	for lower := class + 1; lower < eventClassCount && class != classControl; lower++ {
+		if len(q.waiting[lower]) > 0 {
+			q.overtakeCounts[lower]++
+		}
+	}
+	return next, true
+}
+
+// selectClass returns the class of the next event, or eventClassCount if none waits. It requires q.mu.
+func (q *eventQueue) selectClass() eventClass {
+	selected := eventClassCount
+	for class := range eventClassCount {
+		isOverdue := selected != classControl && q.overtakeCounts[class] >= maxOvertakeCount
+		if len(q.waiting[class]) > 0 && (selected == eventClassCount || isOverdue) {
+			selected = class
+		}
+	}
+	return selected
+}
+
+// getDelay returns how long the oldest event of the classes up to lastClass has waited.
+func (q *eventQueue) getDelay(lastClass eventClass) (delay time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, waiting := range q.waiting[:lastClass+1] {
+		if len(waiting) > 0 {
+			delay = max(delay, time.Since(waiting[0].queuedAt))
+		}
+	}
+	return delay
+}
