@@ -169,7 +169,7 @@ func TestBatchLeavesRoomAndTwoFailureDomains(t *testing.T) {
 			if testCase.change != nil {
 				testCase.change(fleet)
 			}
-			pendingIDs, _ := selectServers(fleet.status, time.Time{})
+			pendingIDs, _, _ := selectServers(fleet.status, time.Time{})
 			batch := PlanBatch(fleet.status, pendingIDs, 0.5)
 			if len(batch) != testCase.expectedCount {
 				t.Errorf("batch has %d servers, expected %d", len(batch), testCase.expectedCount)
@@ -247,5 +247,33 @@ func TestServerThatCrashesDuringItsDrainStillGetsTheCommand(t *testing.T) {
 		if err := fleet.restartAll(t.Context(), time.Time{}); !errors.Is(err, ErrRestarted) {
 			t.Errorf("RestartServers after two crashes = %v, expected %v", err, ErrRestarted)
 		}
+	})
+}
+
+func TestServerThatFailsAfterItsBatchStopsTheRun(t *testing.T) {
+	for expected, state := range map[string]api.NodeState{"is disk-fault": api.NodeDiskFault, "has started again": api.NodeServing} {
+		for _, serverCount := range []int{3, 5} { // With three, the failure is seen after the last batch.
+			synctest.Test(t, func(t *testing.T) {
+				fleet := newFakeFleet(t, 0.1, serverCount)
+				fleet.setStateAfter(5*(drainTime+restartTime)/2, fleet.servers["server-0-0"], state)
+				if err := fleet.restartAll(t.Context(), time.Time{}); err == nil || !strings.Contains(err.Error(), `"server-0-0" `+expected) {
+					t.Errorf("error is %v, expected that server-0-0 %s", err, expected)
+				}
+				if len(fleet.restartCounts) != 3 {
+					t.Errorf("%d servers have restarted, expected the 3 whose batches began before the failure", len(fleet.restartCounts))
+				}
+			})
+		}
+	}
+}
+
+func TestResumedRunRestartsADrainedServerThatHasStartedSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newFakeFleet(t, 0.3, 5)
+		fleet.servers["server-0-3"].State, fleet.servers["server-0-3"].StartedAt = api.NodeDrained, time.Now()
+		if err := fleet.restartAll(t.Context(), time.Now().Add(-time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+		fleet.checkEachRestartedOnce()
 	})
 }
