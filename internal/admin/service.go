@@ -185,7 +185,7 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 	}
 	otherCount := 0
 	for _, other := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if other.Live && !other.Draining && other.ID != server.ID {
+		if other.Live && other.CanHoldStreams() && other.ID != server.ID {
 			otherCount++
 		}
 	}
@@ -200,7 +200,7 @@ func (s *Service) drainServer(request *http.Request) (api.ServerStatus, error) {
 func newDrainRefusal(id cluster.NodeID) error {
 	return api.NewProblem(http.StatusConflict, api.ProblemNodeInUse,
 		"draining server %q would leave too few in service: each segment is saved on %d, "+
-			"and in different failure domains while the remaining servers have several; start or remove those that are down", id, holderCount)
+			"and in different failure domains while the remaining servers have several; repair or remove those that are not serving", id, holderCount)
 }
 
 func (s *Service) removeNode(request *http.Request) (struct{}, error) {

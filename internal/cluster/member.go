@@ -50,6 +50,8 @@ type Member struct {
 	Draining bool `json:"draining"`
 	// CertificateUnusable is true while clients reject the certificate of PublicURL, and while a server is api.NodeRecovering.
 	CertificateUnusable bool `json:"certificate_unusable,omitempty"`
+	// HasDiskFault is true while a server is api.NodeDiskFault, and for a few seconds afterwards.
+	HasDiskFault bool `json:"disk_fault,omitempty"`
 	// Privacy is zero for a node of a release that does not publish its settings.
 	Privacy PrivacySettings `json:"privacy,omitzero"`
 	// PrivacySummary has the declarations of other nodes that this node applies. It outlasts a loss of
@@ -62,6 +64,9 @@ type Member struct {
 
 // AcceptsClients reports whether clients may be sent to PublicURL, provided that the node runs.
 func (m Member) AcceptsClients() bool { return !m.Draining && !m.CertificateUnusable }
+
+// CanHoldStreams reports whether the server is in service and can take the streams of another, provided that it runs.
+func (m Member) CanHoldStreams() bool { return m.AcceptsClients() && !m.HasDiskFault }
 
 // GetFailureDomain returns the name of the servers that can fail together with m: FailureDomain, or
 // by default the host of PeerAddress. All malformed addresses give one shared name.

@@ -83,7 +83,7 @@ func (c *Membership) compareReplacements(ctx context.Context, drainingID cluster
 			}
 			other := &others[slices.IndexFunc(others, func(listed cluster.Member) bool { return listed.ID == id })]
 			other.Live, other.Draining = store.GetModRevision(current[store.LeasePrefix+string(id)]) != 0, stored.Draining
-			other.CertificateUnusable = stored.CertificateUnusable
+			other.CertificateUnusable, other.HasDiskFault = stored.CertificateUnusable, stored.HasDiskFault
 		}
 		if slices.Equal(ids, selectReplacements(others, count)) {
 			return current.CompareUnchanged(), nil
@@ -102,7 +102,7 @@ func selectReplacements(servers []cluster.Member, count int) (ids []cluster.Node
 		}
 	}
 	for _, server := range servers {
-		if len(ids) < count && server.Live && server.AcceptsClients() && !isDomainUsed[server.GetFailureDomain()] {
+		if len(ids) < count && server.Live && server.CanHoldStreams() && !isDomainUsed[server.GetFailureDomain()] {
 			ids, isDomainUsed[server.GetFailureDomain()] = append(ids, server.ID), len(isDomainUsed) > 1
 		}
 	}

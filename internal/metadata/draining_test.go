@@ -88,6 +88,25 @@ func TestDrainDoesNotCountAServerThatAcceptsNoClients(t *testing.T) {
 	}
 }
 
+func TestDrainDoesNotCountAServerWithADiskFault(t *testing.T) {
+	t.Parallel()
+	h := newReplayHarness(t)
+	drained, _ := h.startNode("a", metadata.Position{})
+	faulty, _ := h.startNode("b", metadata.Position{})
+	for _, expected := range []error{metadata.ErrTooFewServers, nil} {
+		faulty.SetDiskFault(expected != nil)
+		testwait.WaitUntil(t, time.Minute, func() error {
+			if member, _ := drained.GetRoster().GetMember("b"); !member.Live || member.HasDiskFault != (expected != nil) {
+				return fmt.Errorf("member b = %+v, expected a live one with HasDiskFault = %t", member, expected != nil)
+			}
+			return nil
+		})
+		if actual := drained.SetDrainingIfReplaceable(t.Context(), 1); !errors.Is(actual, expected) {
+			t.Errorf("SetDrainingIfReplaceable() = %v, expected %v", actual, expected)
+		}
+	}
+}
+
 // delayingKV delays the next transaction on key after delays is set, and closes started when that begins.
 type delayingKV struct {
 	etcdserverpb.KVClient

@@ -88,6 +88,11 @@ func (c *Membership) SetCertificateUnusable(isUnusable bool) {
 	c.updateSelf(func(self *cluster.Member) { self.CertificateUnusable = isUnusable })
 }
 
+// SetDiskFault publishes cluster.Member.HasDiskFault in the background.
+func (c *Membership) SetDiskFault(hasFault bool) {
+	c.updateSelf(func(self *cluster.Member) { self.HasDiskFault = hasFault })
+}
+
 func (c *Membership) updateSelf(update func(self *cluster.Member)) {
 	for isStored := false; !isStored; {
 		previous := c.self.Load()

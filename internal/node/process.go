@@ -73,7 +73,7 @@ func (p *ServerProcess) RunServer(ctx context.Context, settings config.Server, e
 func (p *ServerProcess) countRemainingServers(roster *cluster.Roster, self cluster.NodeID) int {
 	now := time.Now()
 	for _, other := range roster.ListMembers(cluster.RoleServer, cluster.AllRegions) {
-		if p.serversInService[other.ID] = now; other.Draining || other.ID == self {
+		if p.serversInService[other.ID] = now; other.Draining || other.HasDiskFault || other.ID == self {
 			delete(p.serversInService, other.ID)
 		}
 	}

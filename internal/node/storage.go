@@ -2,15 +2,23 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // repairWarningTime leaves the rest of a repair's 60 s for a takeover and TCP's slow start on a long path.
 const repairWarningTime = 40 * time.Second
+
+const (
+	diskCheckInterval = 250 * time.Millisecond
+	// diskFaultHoldTime bounds the rate at which an unsteady disk changes the roster, which every node follows.
+	diskFaultHoldTime = 5 * time.Second
+)
 
 // storageMonitor has what a server needs to report the conditions that endanger its segments.
 type storageMonitor struct {
@@ -20,10 +28,25 @@ type storageMonitor struct {
 
 func (s *server) monitorStorage(dataDirectory string, scheduler *egress.Scheduler) {
 	s.storage = storageMonitor{dataDirectory, scheduler}
-	s.addServices(s.ingest.MonitorDisk)
+	s.addServices(s.ingest.MonitorDisk, s.publishDiskFault)
 	s.addFlagGauge("disk_fault", "1 while the disk of data-dir is full, read-only, failing or stalled.", func() bool { return s.checkDisk() != nil })
 	s.addGauge("repair_estimate_seconds", "Link time that this server needs for the repair after the loss of its largest partner.", nil,
 		func() float64 { return s.estimateRepairTime().Seconds() })
+}
+
+// publishDiskFault keeps cluster.Member.HasDiskFault current until ctx ends.
+func (s *server) publishDiskFault(ctx context.Context) error {
+	var failedAt time.Time
+	for isPublished := false; timing.WaitForTick(ctx, diskCheckInterval); {
+		if s.checkDisk() != nil {
+			failedAt = time.Now()
+		}
+		if hasFault := time.Since(failedAt) < diskFaultHoldTime; hasFault != isPublished {
+			s.metadata.SetDiskFault(hasFault)
+			isPublished = hasFault
+		}
+	}
+	return nil
 }
 
 func (s *server) estimateRepairTime() time.Duration {

@@ -113,3 +113,25 @@ func TestReadFaultIsNamedUntilReadsSucceed(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainHandsNoStreamToAServerWhoseProbeFails(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EIO, nil} {
+		runInBubble(t, func(t *testing.T) {
+			c := startCluster(t, 1, 3)
+			c.servers[0].publishSegments(t, 0, 2)
+			owner, backup := c.getHolders()
+			faulty := c.servers[3-owner.index-backup.index]
+			peertest.StartService(t, faulty.MonitorDisk)
+			faulty.breakWrites(t, cause)
+			time.Sleep(diskProbeInterval + ownership.ReadStallTimeout)
+			owner.StartDrain()
+			for index := 3; index < 20; index++ {
+				time.Sleep(time.Second)
+				backup.publishSegments(t, index, index)
+			}
+			if actualOwner, actualBackup := c.getHolders(); actualOwner != owner || actualBackup != backup {
+				t.Errorf("holders after %v = servers %d and %d, expected the unchanged %d and %d", cause, actualOwner.index, actualBackup.index, owner.index, backup.index)
+			}
+		})
+	}
+}

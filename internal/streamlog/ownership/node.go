@@ -294,4 +294,4 @@ func (n *Node) openStream(name string) *stream {
 }
 
 // canHold reports whether this server may be an owner or a backup.
-func (n *Node) canHold() bool { return !n.draining && n.disk.isHealthy(n.now) }
+func (n *Node) canHold() bool { return !n.draining && n.disk.isHealthy(n.now) && n.disk.faults.probeFault == "" }
