@@ -21,11 +21,19 @@ const storedSegmentCount = 3
 // indexes 0 to 2 have the bodies "segment 0" to "segment 2".
 func TestDataOfEveryReleaseOpens(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"1924d69", "074a7c2", "61c0118"} {
+	for _, commit := range []string{"1924d69", "074a7c2", "61c0118", "03ac1ae5"} {
 		for _, isEtcdLost := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/etcd_lost=%t", commit, isEtcdLost), func(t *testing.T) {
 				t.Parallel()
 				c, fixture := startClusterFromFixture(t, commit, isEtcdLost)
+				if commit == "03ac1ae5" {
+					checkStoredEvents(t, c, fixture, isEtcdLost)
+					checkStoredUsage(t, c, fixture)
+					checkStoredParts(t, c, fixture)
+					checkStoredRenditions(t, c, fixture)
+					checkStoredFFmpegRun(t, c, fixture)
+					checkStoredRecording(t, c, fixture)
+				}
 				for _, stream := range []string{"live", "ended", "replaced"} {
 					key := readStoredKey(t, fixture, stream)
 					var saved []acknowledgement
@@ -58,6 +66,7 @@ func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *t
 	if output, err := exec.Command("tar", "-xzf", "testdata/stored-by-"+commit+".tar.gz", "-C", fixture).CombinedOutput(); err != nil {
 		t.Fatalf("extract the fixture of %s: %v\n%s", commit, err, output)
 	}
+	moveUsageIntoTheLastDay(t, fixture)
 	c = testcluster.Start(t, testcluster.Options{Regions: 1})
 	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
 	for _, id := range append(c.ListIDs(cluster.RoleMetadata), members...) {
@@ -76,7 +85,7 @@ func startClusterFromFixture(t *testing.T, commit string, isEtcdLost bool) (c *t
 		c.RunCommand("etcd", "restore", filepath.Join(fixture, "backup.json"))
 	}
 	c.RestartNodes(members...)
-	if isEtcdLost && commit != "61c0118" { // Neither their backups nor their data-dirs list the servers.
+	if isEtcdLost && (commit == "1924d69" || commit == "074a7c2") { // Neither their backups nor their data-dirs list the servers.
 		c.RunCommand("etcd", "restore", "--continue", "--remove-stopped=unknown-servers")
 	}
 	waitForHistoryLostGauge(t, c, 0)
