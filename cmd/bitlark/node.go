@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 
@@ -13,8 +12,6 @@ import (
 	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/host/heap"
 	"bitlark.example/bitlark/internal/node"
-	"bitlark.example/bitlark/internal/recovery"
-	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 )
 
 // processFlags are the flags of every node role that are not node settings.
@@ -27,14 +24,14 @@ type processFlags struct {
 func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel, ReplaceAttr: redaction.RedactAttribute}))
 	slog.SetDefault(logger)
-	return node.Environment{Logger: logger, StopRequested: terminated, Files: new(node.LoadedFiles)}
+	return node.Environment{Logger: logger, StopRequested: terminated, Files: new(node.LoadedFiles), Frontend: node.NewFrontend()}
 }
 
-// runNode calls run again after each restore of etcd, and when the segment log has more entries than the node has found at its start.
+// runNode calls run again for as long as its error needs a restart.
 func runNode[Settings any](ctx context.Context, run func(context.Context, Settings, node.Environment) error, settings Settings, environment node.Environment) error {
 	for {
 		err := run(ctx, settings, environment)
-		if !errors.Is(err, recovery.ErrRestored) && !errors.Is(err, segmentlog.ErrEntriesReadable) {
+		if !node.NeedsRestart(err) {
 			return err
 		}
 		environment.Logger.Warn(err.Error() + "; the node starts again")

@@ -69,5 +69,8 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	m.addEventServices(mux, settings.WebhookURLs, files.webhookSigner)
 	m.addServices(service.Run, adminService.RunRanking, m.metadata.RunGarbageCollection)
 	m.waitUntilReady = service.WaitUntilReady
-	return m.runServices(ctx, admin.ConfirmCallers(mux), func(context.Context) error { return nil })
+	return m.runServices(ctx, admin.ConfirmCallers(mux), func(ctx context.Context) error {
+		m.finishRequests(ctx, maxFinishTime)
+		return nil
+	})
 }

@@ -34,6 +34,10 @@
 // another node at once. A stalled disk delays an exit by 8 s. After SIGTERM, a server exits once no HLS player has
 // asked for 10 s, or for twice the longest segment if that is longer.
 //
+// A node stops in three steps: it closes its public listeners, finishes its running requests, and stops its services.
+// Uploads get up to 60 s, within a server's drain-timeout. A node that runs again after a restore keeps its listeners
+// open, and the files of ffmpeg that it has received continue with the new services.
+//
 // The members of the embedded etcd compare their contents once a second, at each other's client-url. A member serves
 // clients only while a majority agrees with it. It does not start while a running member has another history, unless a
 // majority has its own. Once it has found another history on a majority, it starts only beside a member with its own.

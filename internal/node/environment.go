@@ -31,8 +31,10 @@ type Environment struct {
 	// StopRequested is closed to make a node hand over its work, finish its requests and return.
 	StopRequested <-chan struct{}
 	// Files is shared by all runs of one process.
-	Files  *LoadedFiles
-	Logger *slog.Logger
+	Files *LoadedFiles
+	// Frontend is shared by all runs of one process. If it is nil, each run closes its listeners.
+	Frontend *Frontend
+	Logger   *slog.Logger
 	// Metrics, if nil, is a new registry that also has the metrics of the process and of the Go runtime.
 	Metrics *prometheus.Registry
 }

@@ -20,7 +20,7 @@ func (idleListener) Addr() net.Addr              { return new(net.TCPAddr) }
 func TestServerThatListensEarlyServesOnlyOnceItIsReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isListening := false
-		m := &member{expectsResumes: true, serving: make(chan struct{})}
+		m := &member{expectsResumes: true, serving: make(chan struct{}), requests: newRequestServers(t.Context(), nil)}
 		m.Environment = m.applyDefaults("a")
 		m.Listen = func(string) (net.Listener, error) { isListening = true; return idleListener{t.Context()}, nil }
 		gate := &startGate{ready: make(chan struct{})}

@@ -33,6 +33,7 @@ type member struct {
 	uploads  *health.Tracker
 	traffic  *trafficMeter
 
+	requests    *requestServers
 	connections *httpserver.ConnectionTable
 	cpuQueue    *cpu.Queue
 	cpuMonitor  *cpu.Monitor
@@ -45,6 +46,8 @@ type member struct {
 	privacy        *privacy.Policy
 	// waitUntilReady returns once the services can answer public requests.
 	waitUntilReady func(context.Context)
+	// waitForDetachedFiles returns once the server has no file of ffmpeg that has outlasted its response, or when its context ends.
+	waitForDetachedFiles func(context.Context)
 	// isRecovering reports whether the server has started after a loss of etcd's data, and has had no lease from etcd since.
 	isRecovering func() bool
 	tcp          tcpSettings
@@ -89,6 +92,7 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 			Live:          true,
 		},
 	}
+	m.requests, m.waitForDetachedFiles = newRequestServers(ctx, m.Frontend), func(context.Context) {}
 	m.uploads = health.NewTracker(m.self.ID, m.Logger)
 	var err error
 	if m.keyring, err = m.Files.loadKeyring(settings); err != nil {

@@ -8,16 +8,25 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/recovery"
+	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 )
 
 // errStopped ends the services of a node that was asked to stop.
 var errStopped = errors.New("node has stopped on request")
 
-// runServices registers the node in etcd, and then runs its services and serves handler. Once
-// StopRequested is closed it calls handOver, and lets running requests finish before it returns.
-func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) error {
+// NeedsRestart reports whether a node that has returned err must run again: after a restore of etcd, and when the segment
+// log has more entries than the server has found at its start.
+func NeedsRestart(err error) bool {
+	return errors.Is(err, recovery.ErrRestored) || errors.Is(err, segmentlog.ErrEntriesReadable)
+}
+
+// runServices registers the node in etcd, and then runs its services and serves handler. Once StopRequested is
+// closed it calls handOver, stops accepting, lets running requests finish, and only then stops the services.
+func (m *member) runServices(ctx context.Context, handler http.Handler, handOver func(context.Context) error) (err error) {
 	gate := m.newStartGate(rejectUncleanAdminPaths(handler))
 	group, groupContext := errgroup.WithContext(ctx)
+	defer func() { m.requests.endRun(m.Frontend != nil && NeedsRestart(err)) }()
 	group.Go(func() error { return m.network.Run(groupContext) })
 	group.Go(func() error { return m.serveBootID(groupContext) })
 	group.Go(func() error { return m.reloadCertificates(groupContext, m.Logger) }) // The registration may need a renewed one.
@@ -53,7 +62,8 @@ func (m *member) waitForStop(ctx context.Context, handOver func(context.Context)
 		return errStopped
 	case <-m.StopRequested:
 	}
-	if err := handOver(ctx); err != nil {
+	err := handOver(ctx)
+	if m.finishRequests(ctx, minFinishTime); err != nil {
 		return err
 	}
 	m.metadata.RevokeLeaseOnExit()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/admin"
@@ -28,6 +29,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 	"bitlark.example/bitlark/internal/transport/clientaddress"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 	"bitlark.example/bitlark/internal/usage"
 )
@@ -87,6 +89,9 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 	defer s.recordDrain()
 	return s.runServices(ctx, handler, func(ctx context.Context) error {
 		err := s.waitForDrain(ctx, settings.DrainTimeout)
+		if p.countRemainingServers(s.metadata.GetRoster(), s.self.ID) >= 2 { // Otherwise no pair can save an upload.
+			s.finishRequests(ctx, min(time.Until(p.stopDeadline), maxFinishTime))
+		}
 		if ctx.Err() == nil { // Otherwise a restore of etcd may start the server again.
 			drainResults <- err
 		}
@@ -184,6 +189,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit), Logger: s.Logger, Metrics: s.Metrics,
 	})
 	hlsUpload.RegisterRoutes(mux)
+	s.waitForDetachedFiles = hlsUpload.WaitForFiles
 	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
@@ -195,7 +201,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	)
 	s.followTakedowns(settings.DataDir)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
-	s.addInternalRoutes(directory.HTTPProtocol, mux)
+	s.addServices(func(ctx context.Context) error {
+		return s.requests.serveRequests(ctx, s.network.Listen(directory.HTTPProtocol), mux, httpserver.Options{Logger: s.Logger})
+	})
 	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
 	adminHandler := admin.AddUsageRoute(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), meter)
 	s.addInternalRoutes(admin.Protocol, admin.NewRevocationHandler(adminHandler, s.self, s.takedowns, adminTransport))

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
@@ -13,6 +14,12 @@ import (
 	"bitlark.example/bitlark/internal/recovery"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
+)
+
+const (
+	hlsIngestPrefix = "/ingest/"
+	// fileHoldTime is below the usual timeout of a proxy.
+	fileHoldTime = 45 * time.Second
 )
 
 // startGate answers the requests that reach a node before its services are ready.
@@ -42,14 +49,23 @@ func (g *startGate) waitForAnswer(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// ServeHTTP holds a resume, whose viewer would otherwise ask every second. A leave gets 204, and any other request 503, at once.
+func (g *startGate) isEtcdEmpty() bool {
+	return notify.IsClosed(g.uninitialized) && !notify.IsClosed(g.joined)
+}
+
+// ServeHTTP holds a resume, whose viewer would otherwise ask every second, and a file of ffmpeg, which nobody repeats.
+// A leave gets 204, and any other request 503, at once.
 func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !notify.IsClosed(g.ready) && strings.HasPrefix(request.URL.Path, hlsIngestPrefix) && !g.isEtcdEmpty() {
+		// ffmpeg closes its socket right after the body, which can cancel the request's context.
+		_ = timing.WaitForChange(context.Background(), g.ready, fileHoldTime)
+	}
 	if notify.IsClosed(g.ready) {
 		g.next.ServeHTTP(writer, request)
 		return
 	}
 	refusal := recovery.ErrUninitialized
-	if !notify.IsClosed(g.uninitialized) || notify.IsClosed(g.joined) {
+	if !g.isEtcdEmpty() {
 		refusal = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the node is starting").WithRetryAfter(timeouts.ResumeAllowance)
 	}
 	if claims, err := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()); err == nil {

@@ -77,3 +77,15 @@ func TestStartingServerConfirmsALeaveOfItsFormerViewer(t *testing.T) {
 		}
 	}
 }
+
+func TestStartingNodeHoldsAFileOfFFmpeg(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &startGate{ready: make(chan struct{})}
+		gate.next = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusCreated) })
+		time.AfterFunc(10*time.Second, func() { close(gate.ready) })
+		actual := httptest.NewRecorder()
+		if gate.ServeHTTP(actual, httptest.NewRequest(http.MethodPut, "/ingest/chess/key/1/index0.ts", nil)); actual.Code != http.StatusCreated {
+			t.Errorf("status = %d, expected 201 once the node is ready", actual.Code)
+		}
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +39,7 @@ type hlsCluster struct {
 	streamlog.HLSTestCluster
 	t           *testing.T
 	muxes       []*access.Mux
+	services    []*hlsupload.Service
 	pending     sync.WaitGroup
 	keyVersion  atomic.Int64
 	isEtcdDown  atomic.Bool
@@ -83,14 +85,24 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		logger := slog.New(slog.NewTextHandler(&c.log, nil))
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
-			hlsupload.New(hlsupload.Options{
+			c.services = append(c.services, hlsupload.New(hlsupload.Options{
 				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy, &c.saveDelay}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
-			}).RegisterRoutes(c.muxes[index])
+			}))
+			c.services[index].RegisterRoutes(c.muxes[index])
 		}
-		defer c.pending.Wait()
+		defer c.waitForFiles()
 		test(c)
 	})
+}
+
+// waitForFiles also waits for the files that have outlasted their responses.
+func (c *hlsCluster) waitForFiles() {
+	c.pending.Wait()
+	synctest.Wait()
+	for _, service := range c.services {
+		service.WaitForFiles(c.t.Context())
+	}
 }
 
 func (c *hlsCluster) VerifyKey(_ context.Context, _, key string) error {
@@ -183,6 +195,7 @@ func (c *hlsCluster) putTwoRuns(etcdDelay time.Duration) {
 			c.putLater(time.Duration(position)*2*time.Second, 0, label)
 		}
 	}
+	c.waitForFiles()
 }
 
 func TestRestartedRunKeepsItsFilesAtAnyDistanceFromEtcd(t *testing.T) {
@@ -211,10 +224,12 @@ func TestFirstFileOutlastsAShortEtcdOutage(t *testing.T) {
 			c.putLater(0, 0, "a0")
 			time.Sleep(duration)
 			c.isEtcdDown.Store(false)
+			c.waitForFiles()
 		})
 	}
-	runWithOutage(10 * time.Second)(t)
-	knownissue.ExpectFailure(t, runWithOutage(20*time.Second))
+	for _, duration := range []time.Duration{10 * time.Second, 20 * time.Second, 110 * time.Second} {
+		runWithOutage(duration)(t)
+	}
 }
 
 func TestFileGetsAnInitSectionFromAnotherServerFarFromEtcd(t *testing.T) {
@@ -226,9 +241,9 @@ func TestFileGetsAnInitSectionFromAnotherServerFarFromEtcd(t *testing.T) {
 	})(t)
 }
 
-// Until etcd answers, no server can tell it from one that has failed.
-func TestFirstFilesAreRefusedWhileEtcdAnswersNoCall(t *testing.T) {
-	runUploads(t, "Aa20", func(c *hlsCluster) {
+// The response must not wait for etcd, and must not acknowledge the file.
+func TestFirstFileGets503AndIsHeldWhileEtcdAnswersNoCall(t *testing.T) {
+	runUploads(t, "Aa0 Aa1", func(c *hlsCluster) {
 		c.isEtcdDown.Store(true)
 		c.putLater(0, 0, "A")
 		sentAt := time.Now()
@@ -236,6 +251,17 @@ func TestFirstFilesAreRefusedWhileEtcdAnswersNoCall(t *testing.T) {
 			c.t.Errorf("responses after %v = %q, expected 503 within 15 s", time.Since(sentAt), &c.responses)
 		}
 		time.Sleep(10 * time.Second)
+		c.isEtcdDown.Store(false)
+		c.putLater(15*time.Second, 0, "a1")
+	})(t)
+}
+
+func TestRunStartsWithALaterFileAfterAnOutageThatOutlastsTheFirst(t *testing.T) {
+	runUploads(t, "Aa20", func(c *hlsCluster) {
+		c.isEtcdDown.Store(true)
+		c.putLater(0, 0, "a0")
+		c.putLater(time.Minute, 0, "A")
+		time.Sleep(125 * time.Second)
 		c.isEtcdDown.Store(false)
 		c.putLater(15*time.Second, 0, "a20")
 	})(t)

@@ -1,10 +1,80 @@
 package hlsupload
 
 import (
+	"context"
 	"net/http"
+	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
 )
+
+// maxHeldBytes bounds the files that have outlasted saveTimeout. It leaves most of the upload budget to running broadcasts.
+const maxHeldBytes = 256 << 20
+
+// detachableResponse lets the work of a request continue after its response. One goroutine at a time uses it.
+type detachableResponse struct {
+	http.ResponseWriter
+	request *http.Request
+	// finished is closed once nothing uses the connection.
+	finished   chan struct{}
+	isDetached bool
+	isHeld     atomic.Bool
+}
+
+// Unwrap serves http.ResponseController.
+func (r *detachableResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// detach ends the response. Later writes are discarded, and the body of the request must not be read.
+func (r *detachableResponse) detach() {
+	if !r.isDetached {
+		r.ResponseWriter, r.isDetached = discardingWriter(make(http.Header)), true
+		close(r.finished)
+	}
+}
+
+type discardingWriter http.Header
+
+func (w discardingWriter) Header() http.Header          { return http.Header(w) }
+func (discardingWriter) Write(body []byte) (int, error) { return len(body), nil }
+func (discardingWriter) WriteHeader(int)                {}
+
+// serveDetachably returns once serve has returned or has detached its response.
+func (s *Service) serveDetachably(writer http.ResponseWriter, request *http.Request, serve func(*detachableResponse)) {
+	response := &detachableResponse{ResponseWriter: writer, request: request, finished: make(chan struct{})}
+	s.runningCount.Add(1)
+	go func() {
+		defer s.runningCount.Add(-1)
+		defer response.detach()
+		defer func() {
+			if cause := recover(); cause != nil { // As net/http does for its own goroutine.
+				s.options.Logger.Error("HLS ingest has panicked", "cause", cause, "stack", string(debug.Stack()))
+				response.WriteHeader(http.StatusInternalServerError)
+			}
+		}()
+		serve(response)
+	}()
+	<-response.finished
+}
+
+// WaitForFiles returns once the process has no file that it is still saving, or when ctx ends.
+func (s *Service) WaitForFiles(ctx context.Context) {
+	for s.runningCount.Load() > 0 && timing.SleepFor(ctx, predecessorPollInterval) {
+	}
+}
+
+// holdRequest answers 503 for a file whose attempts continue. Its outcome is unknown, as after any 503.
+func (s *Service) holdRequest(response *detachableResponse, cause string) {
+	problem := api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+		"the file is not saved yet: %s; the server tries again for up to %v", cause, maxHoldTime)
+	s.getOptions().Uploads.RecordRejection(response.request, problem)
+	api.WriteError(response, problem)
+	response.isHeld.Store(true)
+	response.detach()
+}
 
 // mustAnswerEarly reports whether f may be a variant's first file, and ffmpeg withholds its playlist until the response, as it
 // does with -http_persistent. The other variants then follow only after that response too.
@@ -20,12 +90,10 @@ func (r *run) mustAnswerEarly(request *http.Request, f *file) (mustAnswer bool) 
 	return err == nil && listed.playlist == ""
 }
 
-// saveDetached saves f once its playlist has arrived.
-func (r *run) saveDetached(request *http.Request, f *file, own *ticket) {
+// answerEarly sends 202, which is no acknowledgement, and waits for the playlist of f.
+func (r *run) answerEarly(response *detachableResponse, f *file) {
+	response.WriteHeader(http.StatusAccepted)
+	response.detach()
 	r.waitUntil(time.Now().Add(reorderTimeout), func() bool { return r.findListing(f.name).playlist != "" })
 	f.receivedAt = time.Now()
-	if _, err := r.saveFile(request.Context(), f, own); err != nil {
-		r.service.recordRejection(request, err)
-		r.service.options.Logger.Warn("HLS ingest rejected a file", "stream", r.stream, "error", err)
-	}
 }

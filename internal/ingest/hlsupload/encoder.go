@@ -35,8 +35,8 @@ type encoder struct {
 	stored  metadata.EncoderRecord
 	runs    map[uint64]*run
 	tickets []*ticket
-	// steppedAt is the time of the latest step of the start of a run; see deadline.go.
-	steppedAt time.Time
+	// steppedAt is the time of the latest step of the start of a run, and outageAt that of the latest sign of an outage; see deadline.go.
+	steppedAt, outageAt time.Time
 }
 
 // run is this server's state of one ffmpeg process.

@@ -8,7 +8,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // fencedCluster verifies keys and answers reads, but refuses each write until restoredAt.
@@ -39,7 +38,7 @@ func TestRequestPastItsDeadlineIsNotRefusedForItsRate(t *testing.T) {
 	expired, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
 	assertNoRateRefusal(expired, t)
-	knownissue.ExpectFailure(t, func(t testing.TB) { assertNoRateRefusal(overdueContext{t.Context()}, t) })
+	assertNoRateRefusal(overdueContext{t.Context()}, t)
 }
 
 // hangingCluster answers no write.

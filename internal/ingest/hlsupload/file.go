@@ -17,6 +17,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // fileName is the name of a segment file. For index7.ts, pattern is "index%d.ts" and index is 7.
@@ -100,8 +101,8 @@ func (r *run) getRunID(filePattern string) metadata.RunID {
 }
 
 // saveFile saves f in the turn of own.
-func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest.Result, err error) {
-	ctx, cancel := r.withSaveDeadline(ctx, own.receivedAt)
+func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *detachableResponse) (result ingest.Result, err error) {
+	ctx, cancel := r.withSaveDeadline(ctx, own.receivedAt, response, cap(f.upload.Body))
 	defer cancel()
 	r.waitForEarlierRuns(ctx)
 	startedAt := time.Now()
@@ -137,6 +138,10 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket) (result ingest
 	})
 	if err == nil {
 		go r.removeBlockedIndexes(ctx, f.index)
+		if response.isHeld.Load() { // The files behind it have waited for the same outage.
+			r.recordOutage()
+			timing.SleepFor(ctx, heldFileInterval)
+		}
 	}
 	switch {
 	case hasProblemType(err, api.ProblemContentConflict):
@@ -201,8 +206,8 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 			return ingest.Result{}, err
 		}
 	}
-	result, err := r.service.options.Ingest.UploadSegment(ctx, upload)
-	if !awaitsPredecessor && isPredecessorMissing(err) {
+	result, err := r.service.getOptions().Ingest.UploadSegment(ctx, upload)
+	if r.recordFailure(err); !awaitsPredecessor && isPredecessorMissing(err) {
 		err = newUnlistedProblem(f.name)
 	} else if f.rendition == "" && len(r.getRecord().Renditions) > 0 && hasProblemType(err, api.ProblemInvalidRequest) {
 		if r.refreshRecord(ctx); r.getRecord().HasRenditions() {
@@ -214,12 +219,12 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 
 // estimateDuration returns the duration of segmentBody plus gap, or 0 if the media cannot be parsed.
 func (f *file) estimateDuration(segmentBody []byte, gap time.Duration) time.Duration {
-	timing := f.timing
+	measured := f.timing
 	if f.upload.ContentType == media.ContentTypeMP4 {
-		timing = media.MeasureSegment(segmentBody)
+		measured = media.MeasureSegment(segmentBody)
 	}
-	if timing.Duration == 0 {
+	if measured.Duration == 0 {
 		return 0
 	}
-	return timing.Duration + gap
+	return measured.Duration + gap
 }

@@ -34,7 +34,7 @@ func (r *run) acceptInitSection(ctx context.Context, fileName string, initSectio
 // isInitSectionOverdue reports whether a file that has waited since startedAt can expect no initialization section.
 func (r *run) isInitSectionOverdue(startedAt time.Time) (isOverdue bool) {
 	r.readState(func() {
-		isOverdue = r.pendingInitSectionCount == 0 && time.Since(timing.GetLater(startedAt, r.steppedAt)) >= arrivalTimeout
+		isOverdue = r.pendingInitSectionCount == 0 && time.Since(r.getWaitStart(startedAt)) >= arrivalTimeout
 	})
 	return isOverdue
 }
@@ -59,9 +59,6 @@ func (r *run) storeInitSection(ctx context.Context, fileName string, initSection
 		cancel()
 		if delay, isTransient := getRetryDelay(err); err != nil && (!isTransient || !timing.SleepFor(ctx, delay)) {
 			return err
-		}
-		if latest := r.service.getLatestService(); latest != r.service {
-			r = latest.useEncoder(r.stream, r.key).openRun(r.name)
 		}
 	}
 }

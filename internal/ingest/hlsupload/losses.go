@@ -33,28 +33,28 @@ func (d *lossDetector) recordPlaylist(ctx context.Context, lastIndex uint64) {
 		return
 	}
 	if newestNumber, err := d.service.readNewestNumber(ctx, d.stream); err == nil && d.newestNumber.Swap(newestNumber) == newestNumber && playlistCount > 2 {
-		d.service.options.Logger.Warn("HLS ingest receives playlists without their files"+lossHint, "stream", d.stream, "last_index", lastIndex)
+		d.service.getOptions().Logger.Warn("HLS ingest receives playlists without their files"+lossHint, "stream", d.stream, "last_index", lastIndex)
 	}
 }
 
 // reportLoss counts the files between the previous segment of run id and nextIndex. The playlist has listedCount files below nextIndex.
 func (d *lossDetector) reportLoss(ctx context.Context, id metadata.RunID, nextIndex, listedCount uint64) {
 	fileCount := listedCount
-	uploads, _ := d.service.options.Ingest.ListRenditionUploads(ctx, d.stream, "") // The playlist gives an estimate.
+	uploads, _ := d.service.getOptions().Ingest.ListRenditionUploads(ctx, d.stream, "") // The playlist gives an estimate.
 	for _, upload := range uploads {
 		if upload.Index < nextIndex && strings.HasPrefix(upload.BroadcastID, id.GetBroadcastPrefix()) {
 			fileCount = nextIndex - upload.Index - 1
 		}
 	}
 	if fileCount > 0 {
-		d.service.lostCount.Add(float64(fileCount))
-		d.service.options.Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", nextIndex-1)
+		d.service.getLatestService().lostCount.Add(float64(fileCount))
+		d.service.getOptions().Logger.Warn("HLS ingest lost files"+lossHint, "stream", d.stream, "file_count", fileCount, "last_index", nextIndex-1)
 	}
 }
 
 // readNewestNumber returns 0 for an empty window.
 func (s *Service) readNewestNumber(ctx context.Context, stream string) (uint64, error) {
-	infos, err := s.options.Ingest.ListRenditionUploads(ctx, stream, "")
+	infos, err := s.getOptions().Ingest.ListRenditionUploads(ctx, stream, "")
 	if errors.Is(err, cluster.ErrStreamUnknown) {
 		return 0, nil
 	} else if err != nil || len(infos) == 0 {

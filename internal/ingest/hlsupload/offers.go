@@ -147,7 +147,8 @@ func (r *run) declareVariant(ctx context.Context, variant metadata.EncoderRendit
 	}
 	var hasSaved bool
 	r.readState(func() { hasSaved = len(r.lastSaved) > 0 })
-	for !hasSaved && slices.ContainsFunc(r.getRecord().Renditions, isUndeclared) && time.Since(f.receivedAt) < declarationTimeout && timing.SleepFor(ctx, predecessorPollInterval) {
+	deadline := r.getOutageEnd(f.receivedAt).Add(declarationTimeout)
+	for !hasSaved && slices.ContainsFunc(r.getRecord().Renditions, isUndeclared) && time.Now().Before(deadline) && timing.SleepFor(ctx, predecessorPollInterval) {
 		r.refreshRecord(ctx)
 	}
 	return nil

@@ -35,8 +35,6 @@ type ticket struct {
 	receivedAt time.Time
 	// listingTime is how long a file has waited for its playlist. Its predecessor has had that time too.
 	listingTime time.Duration
-	// detached, unless nil, continues after the response, with the ticket and the body.
-	detached func()
 }
 
 func (t *ticket) isBefore(other *ticket) bool {

@@ -81,7 +81,7 @@ func resolveName(playlistName, uri string) string {
 }
 
 // applyPlaylist records the listings of parsed, and ends the run's broadcast after its last file if parsed has ended.
-func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
+func (r *run) applyPlaylist(ctx context.Context, parsed playlist, response *detachableResponse) error {
 	if len(parsed.files) == 0 {
 		return nil
 	}
@@ -90,7 +90,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 		return api.NewInvalidRequest("playlist %.60q: %s", last.playlist, subtitleCause)
 	}
 	receivedAt := time.Now()
-	ctx, cancel := r.withSaveDeadline(ctx, receivedAt)
+	ctx, cancel := r.withSaveDeadline(ctx, receivedAt, response, 0)
 	defer cancel()
 	r.updateState(func() { r.listings.addPlaylist(parsed) })
 	if parsed.refusal != "" {
@@ -127,7 +127,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 			pattern = variant.FilePattern
 		}
 		end = ownership.RunFile{RunID: r.getRunID(pattern), AwaitsPredecessor: awaitsPredecessor}
-		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, end, last.index)
+		return r.endRun(ctx, end, last.index)
 	})
 	if err == nil && r.getRecord().HasRenditions() { // The other playlists have arrived meanwhile.
 		r.removeTicket(own)
@@ -138,5 +138,11 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist) error {
 	if err == nil && !end.AwaitsPredecessor {
 		r.losses.reportLoss(ctx, end.RunID, last.index+1, last.position+1)
 	}
+	return err
+}
+
+func (r *run) endRun(ctx context.Context, end ownership.RunFile, lastIndex uint64) error {
+	err := r.service.getOptions().Ingest.EndRun(ctx, r.stream, r.key, end, lastIndex)
+	r.recordFailure(err)
 	return err
 }

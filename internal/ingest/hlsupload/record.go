@@ -59,7 +59,8 @@ func (r *run) refreshRecordFor(ctx context.Context, f *file) {
 func (r *run) readRecord(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if stored, err := r.service.options.Metadata.GetEncoder(ctx, r.stream); err == nil {
+	stored, err := r.service.getOptions().Metadata.GetEncoder(ctx, r.stream)
+	if r.recordFailure(err); err == nil {
 		r.adoptRecord(stored)
 	}
 }
@@ -82,7 +83,7 @@ func (r *run) updateRecord(ctx context.Context, change func(*metadata.EncoderRec
 			return err
 		}
 		current, err := r.swapRecord(ctx, next)
-		if err != nil {
+		if r.recordFailure(err); err != nil {
 			return err
 		}
 		r.adoptRecord(current)
@@ -98,17 +99,25 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 		return metadata.EncoderRecord{}, err
 	}
 	byteCount := max(countInitSectionBytes(next), minRecordBytes)
-	if ctx.Err() != nil { // WaitN would fail too, whatever the rate.
-		return metadata.EncoderRecord{}, fmt.Errorf("swap the encoder of stream %q: %w", r.stream, context.Cause(ctx))
-	} else if err := r.recordWrites.WaitN(ctx, byteCount); err != nil {
-		return metadata.EncoderRecord{}, api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
+	if err := r.waitForWriteRate(ctx, byteCount); err != nil {
+		return metadata.EncoderRecord{}, err
 	}
-	stored, err := r.service.options.Metadata.SwapEncoder(ctx, r.stream, next)
+	stored, err := r.service.getOptions().Metadata.SwapEncoder(ctx, r.stream, next)
 	// A refused write does not count against recordWrites. One that has timed out does, because a slow etcd may still apply it.
 	if err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
 		r.recordWrites.ReserveN(time.Now(), -byteCount) // Reservation.Cancel returns no tokens after the reserved time.
 	}
 	return stored, err
+}
+
+// waitForWriteRate takes byteCount from recordWrites. It answers 429 only if those lack the bytes, and not because ctx has ended.
+func (r *run) waitForWriteRate(ctx context.Context, byteCount int) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("swap the encoder of stream %q: %w", r.stream, context.Cause(ctx))
+	} else if !r.recordWrites.AllowN(time.Now(), byteCount) && r.recordWrites.WaitN(ctx, byteCount) != nil {
+		return api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "the encoder of stream %q restarts too often", r.stream)
+	}
+	return nil
 }
 
 // renewRecord keeps the record from expiring. After a failure, the next file tries again.

@@ -25,12 +25,8 @@ var errHasRenditions = errors.New("the run has several variants")
 // assignRendition makes f a file of its rendition, and stores that rendition's declaration, if the run has renditions.
 func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	if f.rendition == "" && f.listing.mayBeRendition() && r.getRecord().Variant.Playlist != f.listing.playlist && !r.getRecord().HasRenditions() {
-		if f.isFirst || f.listing.isOnlyFile {
-			if err := r.storeOffers(ctx); err != nil {
-				return err
-			}
-		} else if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
-			r.recoverRenditions(ctx)
+		if err := r.findRenditions(ctx, f); err != nil {
+			return err
 		}
 	}
 	record := r.getRecord()
@@ -44,15 +40,36 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 		}
 		f.listing.initSection = variant.InitSection
 	}
+	// The file leaves the queue of the others first, because its declaration waits for theirs.
+	r.updateState(func() { own.rendition, own.rank = variant.Name, index+1 })
+	r.waitForTurn(ctx, own, time.Now())
 	if err := r.declareVariant(ctx, variant, f); err != nil {
 		return err
 	}
 	f.rendition, f.pattern, f.index, f.listing.unusedIndexCount, f.predecessor = variant.Name, "", index, 0, nil
 	f.isFirst = index == 0 || (f.isFirst && f.needsInitSection())
-	isInTurn := false
-	r.updateState(func() { isInTurn, own.rendition, own.rank = own.rendition != "", f.rendition, index+1 })
-	if !isInTurn {
-		r.waitForTurn(ctx, own, time.Now())
+	return nil
+}
+
+// findRenditions gives the record the other variants of the run of f, if it has any.
+func (r *run) findRenditions(ctx context.Context, f *file) error {
+	isFirst := f.isFirst || f.listing.isOnlyFile
+	if !isFirst {
+		if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
+			r.recoverRenditions(ctx)
+		}
+		if record := r.getRecord(); record.HasRenditions() || record.Variant.FilePattern != "" {
+			return nil
+		} else if _, hasStarted := r.findNewestUpload(ctx, r.getRunID(f.pattern), ""); hasStarted {
+			return nil
+		}
+	}
+	if err := r.storeOffers(ctx); err != nil {
+		return err
+	}
+	// The other servers have not had variantTimeout with a working etcd if the run's first files are lost or have waited for it.
+	if (!isFirst || r.getOutageEnd(f.receivedAt).After(f.receivedAt)) && !r.getRecord().HasRenditions() && timing.SleepFor(ctx, variantTimeout) {
+		r.refreshRecord(ctx)
 	}
 	return nil
 }
@@ -72,7 +89,7 @@ func (r *run) declareRenditions(f *file, upload *ingest.Upload) (err error) {
 				}
 				variant.BitrateBps, r.variants.bitrates[f.rendition] = f.upload.BitrateBps, estimator
 			}
-			if variant.BitrateBps = min(variant.BitrateBps, r.service.options.MaxBitrateBps); variant.BitrateBps > 0 {
+			if variant.BitrateBps = min(variant.BitrateBps, r.service.getOptions().MaxBitrateBps); variant.BitrateBps > 0 {
 				declared = append(declared, variant.Rendition)
 			}
 		}
@@ -122,7 +139,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		}
 	}
 	err := r.submitInOrder(ctx, own, func(bool) error {
-		return r.service.options.Ingest.EndRun(ctx, r.stream, r.key, ownership.RunFile{RunID: r.getRunID("")}, endIndex-1)
+		return r.endRun(ctx, ownership.RunFile{RunID: r.getRunID("")}, endIndex-1)
 	})
 	if err == nil {
 		r.updateHints(ctx, func(record *metadata.EncoderRecord) { record.HasEnded = true })

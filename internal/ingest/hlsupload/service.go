@@ -11,7 +11,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +31,8 @@ import (
 
 const (
 	keyCheckTimeout = 5 * time.Second
-	// saveTimeout bounds the reordering and the retries of one file, unless its run is starting (deadline.go). It is below the
-	// time after which a directory node also sends the file to another server.
+	// saveTimeout bounds the time until a file's response, and its reordering and retries unless deadline.go extends them. It is
+	// below the time after which a directory node also sends the file to another server.
 	saveTimeout = 15 * time.Second
 	// encoderIdleTimeout exceeds the duration of every request.
 	encoderIdleTimeout = 5 * time.Minute
@@ -67,7 +66,7 @@ type Options struct {
 	Uploads       *health.Tracker
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
-	// Latest, unless nil, is shared by the Services of one process. Run sets it, and sections that wait at an earlier Service move there.
+	// Latest, unless nil, is shared by the Services of one process. Run sets it, and the requests of an earlier Service continue with it.
 	Latest *atomic.Pointer[Service]
 }
 
@@ -76,10 +75,7 @@ type Service struct {
 	options    Options
 	rejections *prometheus.CounterVec
 	lostCount  prometheus.Counter
-	keyWaiters keyWaiterPools
-
-	mu       sync.Mutex // Guards encoders, and the usedAt of each.
-	encoders map[encoderKey]*encoder
+	*processState
 }
 
 // encoderKey keeps the requests with a revoked key apart from those of its successor.
@@ -89,9 +85,8 @@ type encoderKey struct{ stream, key string }
 func New(options Options) *Service {
 	factory := promauto.With(options.Metrics)
 	return &Service{
-		options:    options,
-		keyWaiters: keyWaiterPools{issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int)},
-		encoders:   make(map[encoderKey]*encoder),
+		options:      options,
+		processState: inheritProcessState(options.Latest),
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_hls_ingest_rejections_total", Help: "Files of HLS ingest that were not accepted, by status.",
 		}, []string{"status"}),
@@ -175,11 +170,13 @@ func (s *Service) handleFile(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	// ffmpeg closes its socket right after the body, which cancels the request's context.
-	request = request.WithContext(context.WithoutCancel(request.Context()))
-	if err := s.serveFile(writer, request); err != nil {
-		s.recordRejection(request, err)
-		api.WriteError(writer, err)
-	}
+	request = request.Clone(context.WithoutCancel(request.Context()))
+	s.serveDetachably(writer, request, func(response *detachableResponse) {
+		if err := s.serveFile(response, request); err != nil {
+			s.getLatestService().recordRejection(request, err)
+			api.WriteError(response, err)
+		}
+	})
 }
 
 func (s *Service) recordRejection(request *http.Request, err error) {
@@ -191,8 +188,8 @@ func (s *Service) recordRejection(request *http.Request, err error) {
 	s.options.Uploads.RecordRejection(request, err)
 }
 
-func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) error {
-	stream, err := s.authorizeRequest(writer, request, api.MayBeInitializationSection(request))
+func (s *Service) serveFile(writer *detachableResponse, request *http.Request) error {
+	stream, err := s.authorizeFile(writer, request)
 	if err != nil {
 		return err
 	}
@@ -232,44 +229,10 @@ func (s *Service) serveFile(writer http.ResponseWriter, request *http.Request) e
 	return err
 }
 
-// getHoldTimeout returns how long request may wait for the cluster. ffmpeg sends its section only once.
-func getHoldTimeout(request *http.Request) time.Duration {
-	if api.MayBeInitializationSection(request) {
-		return api.InitializationSectionTimeout
-	}
-	return saveTimeout
-}
-
-// authorizeRequest waits for etcd if this server does not know the key. If buffersBody, it reads a body that can be a section before that wait.
-func (s *Service) authorizeRequest(writer http.ResponseWriter, request *http.Request, buffersBody bool) (string, error) {
-	stream, err := api.GetStreamName(request)
-	if err != nil {
-		return "", err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), getHoldTimeout(request))
-	defer cancel()
-	err = s.verifyKey(ctx, stream, request.PathValue("key"))
-	if _, isTransient := getRetryDelay(err); !isTransient {
-		return stream, err
-	}
-	waiters, releasePool := s.keyWaiters.selectWaiters(stream, err)
-	defer releasePool()
-	release, refusal := waiters.admitRequest(writer, request, buffersBody)
-	if release == nil {
-		return stream, cmp.Or(refusal, err)
-	}
-	defer release()
-	for isTransient := true; isTransient && timing.SleepFor(ctx, keyRetryDelay) && waiters.checks.Acquire(ctx, 1) == nil; _, isTransient = getRetryDelay(err) {
-		err = s.verifyKey(ctx, stream, request.PathValue("key"))
-		waiters.checks.Release(1)
-	}
-	return stream, err
-}
-
 func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
 	defer cancel()
-	err := s.getLatestService().options.Metadata.VerifyKey(ctx, stream, key)
+	err := s.getOptions().Metadata.VerifyKey(ctx, stream, key)
 	if errors.Is(err, metadata.ErrInvalidKey) {
 		return api.NewInvalidKeyProblem(stream)
 	}
@@ -280,12 +243,12 @@ func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, buffered *requestbody.Upload, maxBytes int) ([]byte, error) {
 	body, err := buffered.ReadBody(writer, request, maxBytes)
 	if err == nil {
-		_, err = s.authorizeRequest(writer, request, false)
+		err = s.waitForKey(writer, request, false)
 	}
 	return body, err
 }
 
-func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Request, source *run) error {
+func (s *Service) servePlaylist(writer *detachableResponse, request *http.Request, source *run) error {
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
 	defer buffered.Close()
 	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
@@ -296,7 +259,7 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	if err = source.applyPlaylist(request.Context(), parsed); err == nil {
+	if err = source.applyPlaylist(request.Context(), parsed, writer); err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
@@ -316,21 +279,9 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 	if err := source.addTicket(own); err != nil {
 		return err
 	}
+	defer source.removeTicket(own)
 	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
-	release := func() {
-		buffered.Close()
-		source.removeTicket(own)
-	}
-	defer func() {
-		if detached := own.detached; detached == nil {
-			release()
-		} else {
-			go func() {
-				defer release()
-				detached()
-			}()
-		}
-	}()
+	defer buffered.Close()
 	body, err := s.readBody(writer, request, buffered, maxBytes)
 	if err != nil {
 		return err
@@ -341,7 +292,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 }
 
 // serveMedia stores an initialization section, or saves a segment file.
-func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body []byte, own *ticket) error {
+func (r *run) serveMedia(writer *detachableResponse, request *http.Request, body []byte, own *ticket) error {
 	name := strings.Clone(request.PathValue("file"))
 	bitrateBps, err := ingest.ParseBitrate(request.Header)
 	if err != nil {
@@ -363,11 +314,9 @@ func (r *run) serveMedia(writer http.ResponseWriter, request *http.Request, body
 		return err
 	}
 	if r.mustAnswerEarly(request, complete) {
-		own.detached = func() { r.saveDetached(request, complete, own) }
-		writer.WriteHeader(http.StatusAccepted)
-		return nil
+		r.answerEarly(writer, complete)
 	}
-	result, err := r.saveFile(request.Context(), complete, own)
+	result, err := r.saveFile(request.Context(), complete, own, writer)
 	if err == nil {
 		result.WriteAcknowledgement(writer)
 	}

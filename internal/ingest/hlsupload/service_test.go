@@ -206,6 +206,7 @@ func TestFewRequestsWaitForTheCheckOfAKey(t *testing.T) {
 			t.Errorf("status = %d after %v, expected 503 at once", status, time.Since(startedAt))
 		}
 		requests.Wait()
+		server.WaitForFiles(t.Context())
 	})
 }
 

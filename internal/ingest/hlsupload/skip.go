@@ -25,7 +25,7 @@ func (r *run) checkSkippedIndexes(ctx context.Context, f *file) error {
 	if f.index <= minVariantSkipCount {
 		return nil
 	}
-	uploads, err := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, "")
+	uploads, err := r.service.getOptions().Ingest.ListRenditionUploads(ctx, r.stream, "")
 	if err != nil && !errors.Is(err, cluster.ErrStreamUnknown) {
 		return err
 	} else if len(uploads) == 0 {
@@ -36,7 +36,7 @@ func (r *run) checkSkippedIndexes(ctx context.Context, f *file) error {
 		f.index <= newest.Index+minVariantSkipCount || isSuccessorAfterDigit(newest.Index, f.index) {
 		return nil
 	}
-	saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, "", newest.Number)
+	saved, err := r.service.getOptions().Ingest.ReadRenditionSegment(ctx, r.stream, "", newest.Number)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,50 @@ package hlsupload
 
 import (
 	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"bitlark.example/bitlark/internal/metadata"
 )
+
+// processState is shared by the Services of one process, so a file keeps its turn and its playlist across a restore of etcd.
+type processState struct {
+	keyWaiters   keyWaiterPools
+	heldBytes    *semaphore.Weighted
+	runningCount atomic.Int64
+
+	mu       sync.Mutex // Guards encoders, and the usedAt of each.
+	encoders map[encoderKey]*encoder
+}
+
+// inheritProcessState returns the state of the Service in latest, which must have stopped, or else a new one.
+func inheritProcessState(latest *atomic.Pointer[Service]) *processState {
+	if latest == nil || latest.Load() == nil {
+		return &processState{
+			keyWaiters: keyWaiterPools{issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int), answered: make(chan struct{})},
+			heldBytes:  semaphore.NewWeighted(maxHeldBytes), encoders: make(map[encoderKey]*encoder),
+		}
+	}
+	state := latest.Load().processState
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	for _, e := range state.encoders {
+		e.updateState(e.forgetRevisions)
+	}
+	return state
+}
+
+// forgetRevisions lets the records of a restored etcd, whose revisions may be lower, replace the cached ones. It requires e.mu.
+func (e *encoder) forgetRevisions() {
+	e.stored = metadata.EncoderRecord{}
+	for _, r := range e.runs {
+		r.record.Revision = 0
+	}
+}
+
+func (s *Service) getOptions() *Options { return &s.getLatestService().options }
 
 // getLatestService returns s, or the Service that has replaced it after a restore of etcd.
 func (s *Service) getLatestService() *Service {

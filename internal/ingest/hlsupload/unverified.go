@@ -2,6 +2,8 @@ package hlsupload
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -10,8 +12,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
@@ -23,6 +27,8 @@ const (
 	// maxWaitingInitSectionBytes bounds the memory of the waiting sections. Each also counts requestOverheadBytes.
 	maxWaitingInitSectionBytes = 128 << 20
 	requestOverheadBytes       = 32 << 10
+	// maxUnverifiedHeldBytes leaves half of a pool of the upload budget to the uploads whose key the owner can verify.
+	maxUnverifiedHeldBytes = 128 << 20
 	// maxIssuedWaiterCount keeps the replaced keys of one stream from filling the budget of issued keys.
 	maxIssuedWaiterCount = 32
 	maxPrefixBytes       = media.MaxInitializationBytes + 1
@@ -31,19 +37,115 @@ const (
 // keyWaiters bounds the requests that wait for etcd to verify their key. Initialization sections have their own
 // budget, because ffmpeg sends each once, and a run saves nothing without it.
 type keyWaiters struct {
-	initSectionBytes, otherRequests, checks *semaphore.Weighted
+	initSectionBytes, otherRequests, checks, heldBytes *semaphore.Weighted
 }
 
 func newKeyWaiters() keyWaiters {
-	return keyWaiters{semaphore.NewWeighted(maxWaitingInitSectionBytes), semaphore.NewWeighted(maxKeyWaiterCount), semaphore.NewWeighted(maxKeyWaiterCount)}
+	return keyWaiters{
+		initSectionBytes: semaphore.NewWeighted(maxWaitingInitSectionBytes), heldBytes: semaphore.NewWeighted(maxUnverifiedHeldBytes),
+		otherRequests: semaphore.NewWeighted(maxKeyWaiterCount), checks: semaphore.NewWeighted(maxKeyWaiterCount),
+	}
 }
 
 // keyWaiterPools gives the keys that the cluster has issued their own keyWaiters, which other keys cannot fill.
 type keyWaiterPools struct {
 	issued, unknown keyWaiters
 
-	mu           sync.Mutex // Guards issuedCounts.
+	mu           sync.Mutex // Guards the fields below.
 	issuedCounts map[string]int
+	// answered is closed and replaced when etcd has answered a waiter. A file and its playlist then continue together.
+	answered chan struct{}
+}
+
+func (w *keyWaiterPools) getAnswerSignal() <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.answered
+}
+
+func (w *keyWaiterPools) signalAnswer() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	close(w.answered)
+	w.answered = make(chan struct{})
+}
+
+// authorizeFile returns the stream of request. If etcd has not verified its key within saveTimeout, it holds the file.
+func (s *Service) authorizeFile(response *detachableResponse, request *http.Request) (string, error) {
+	stream, err := api.GetStreamName(request)
+	if err != nil {
+		return "", err
+	}
+	startedAt := time.Now()
+	err = s.waitForKey(response, request, api.MayBeInitializationSection(request))
+	_, isTransient := getRetryDelay(err)
+	if waitTime := time.Since(startedAt); !isTransient || waitTime < saveTimeout || waitTime >= maxHoldTime ||
+		(request.Method != http.MethodPut && request.Method != http.MethodPost) {
+		return stream, err
+	}
+	ctx, cancel := context.WithDeadline(request.Context(), startedAt.Add(maxHoldTime))
+	defer cancel()
+	buffered := s.options.UploadBudget.BeginCheckedUpload(stream, request.PathValue("key"), err)
+	defer buffered.Close()
+	body, readErr := buffered.ReadBody(response, request, max(s.options.MaxSegmentBytes, maxPlaylistBytes))
+	if readErr != nil {
+		return stream, readErr
+	}
+	waiters, byteCount := s.keyWaiters.getWaiters(err), int64(cap(body)+2*requestOverheadBytes)
+	if !waiters.heldBytes.TryAcquire(byteCount) {
+		return stream, err
+	}
+	defer waiters.heldBytes.Release(byteCount)
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	s.holdRequest(response, "etcd has not verified its key")
+	return stream, s.repeatKeyCheck(ctx, request, waiters, err)
+}
+
+// waitForKey waits for etcd if this server does not know the key. If buffersBody, it reads a body that can be a section before that wait.
+func (s *Service) waitForKey(writer http.ResponseWriter, request *http.Request, buffersBody bool) error {
+	timeout, stream := saveTimeout, request.PathValue("stream")
+	if api.MayBeInitializationSection(request) { // ffmpeg sends its section only once.
+		timeout = api.InitializationSectionTimeout
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	defer cancel()
+	err := s.verifyKey(ctx, stream, request.PathValue("key"))
+	if _, isTransient := getRetryDelay(err); !isTransient {
+		return err
+	}
+	waiters, releasePool := s.keyWaiters.selectWaiters(stream, err)
+	defer releasePool()
+	release, refusal := waiters.admitRequest(writer, request, buffersBody)
+	if release == nil {
+		return cmp.Or(refusal, err)
+	}
+	defer release()
+	return s.repeatKeyCheck(ctx, request, waiters, err)
+}
+
+// repeatKeyCheck returns the first final result, or the latest error once ctx has ended. err is that of the previous check.
+func (s *Service) repeatKeyCheck(ctx context.Context, request *http.Request, waiters keyWaiters, err error) error {
+	for answered := s.keyWaiters.getAnswerSignal(); ; {
+		_ = timing.WaitForChange(ctx, answered, keyRetryDelay) // Acquire reports the end of ctx.
+		if answered = s.keyWaiters.getAnswerSignal(); waiters.checks.Acquire(ctx, 1) != nil {
+			return err
+		}
+		checkErr := s.verifyKey(ctx, request.PathValue("stream"), request.PathValue("key"))
+		waiters.checks.Release(1)
+		if _, isTransient := getRetryDelay(checkErr); !isTransient {
+			s.keyWaiters.signalAnswer()
+			return checkErr
+		} else if ctx.Err() == nil {
+			err = checkErr
+		}
+	}
+}
+
+func (w *keyWaiterPools) getWaiters(keyErr error) keyWaiters {
+	if errors.Is(keyErr, metadata.ErrIssuedKeyUnverified) {
+		return w.issued
+	}
+	return w.unknown
 }
 
 // selectWaiters returns the budget of a request for stream whose key has got keyErr. The caller must call release.

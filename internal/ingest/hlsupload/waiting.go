@@ -65,7 +65,7 @@ func (r *run) pollEarlierRuns(ctx context.Context) {
 func (r *run) enqueueRun(ctx context.Context) (metadata.EncoderRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
 	defer cancel()
-	stored, err := r.service.options.Metadata.GetEncoder(ctx, r.stream)
+	stored, err := r.service.getOptions().Metadata.GetEncoder(ctx, r.stream)
 	for err == nil {
 		r.adoptRecord(stored)
 		if !bytes.Equal(stored.KeyDigest, r.keyDigest[:]) {

@@ -14,7 +14,7 @@ import (
 
 // findNewestUpload returns the newest segment of a rendition, or of the only one for "", if that is of the run with id.
 func (r *run) findNewestUpload(ctx context.Context, id metadata.RunID, rendition string) (newest metadata.EntryHeader, found bool) {
-	uploads, _ := r.service.options.Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
+	uploads, _ := r.service.getOptions().Ingest.ListRenditionUploads(ctx, r.stream, rendition) // Without a listing, nothing is found.
 	for _, newest := range slices.Backward(uploads) {
 		if !newest.IsGap {
 			return newest, strings.HasPrefix(newest.BroadcastID, id.GetBroadcastPrefix()) && (rendition == "" || newest.GetRenditionName() == rendition)
@@ -25,7 +25,7 @@ func (r *run) findNewestUpload(ctx context.Context, id metadata.RunID, rendition
 
 // readSavedInitSection returns the initialization section with which a segment was saved.
 func (r *run) readSavedInitSection(ctx context.Context, rendition string, number uint64) ([]byte, error) {
-	saved, err := r.service.options.Ingest.ReadRenditionSegment(ctx, r.stream, rendition, number)
+	saved, err := r.service.getOptions().Ingest.ReadRenditionSegment(ctx, r.stream, rendition, number)
 	if err != nil {
 		return nil, err
 	}

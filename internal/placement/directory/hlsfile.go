@@ -16,9 +16,11 @@ import (
 const (
 	// announcementDelay is below the time for which a server waits for a file whose request has not begun.
 	announcementDelay = 500 * time.Millisecond
-	// A file is forwarded in up to maxForwardRounds, which cover the reports that a resumed node waits for.
-	maxForwardRounds  = 20
+	// A file is forwarded in up to maxForwardRounds, which cover the restart of all servers at the end of a restore.
+	maxForwardRounds  = 60
 	forwardRoundDelay = 250 * time.Millisecond
+	// maxPartitionedTime covers the reports that a resumed node waits for.
+	maxPartitionedTime = 5 * time.Second
 )
 
 // forwardHLSFile reads and forwards a request of api.RouteHLSIngest. It returns an error only if it has written nothing.
@@ -39,7 +41,7 @@ func (f *forwarder) forwardHLSFile(writer *refusableWriter, request *http.Reques
 			f := f.getLatestForwarder()
 			// A proxy tries another node after a 502, so a media file is refused only before any server can have a copy.
 			// A section is also held: the other nodes may be partitioned too, and no file is saved without it.
-			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getPartitionedTime() > maxForwardRounds*forwardRoundDelay {
+			if request.Header.Get("X-Forwarded-For") != "" && !writer.isRefused && f.getPartitionedTime() > maxPartitionedTime {
 				refusal := api.NewProblem(http.StatusBadGateway, api.ProblemUnavailable, "%v", errPartitioned)
 				if api.MayBeInitializationSection(request) {
 					writer.refuseEarly(refusal)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -31,6 +32,7 @@ type connection struct {
 	bodyWatch   bodyWatch
 	entry       tableEntry
 	closeOnce   sync.Once
+	isUploading atomic.Bool // The handler of a PUT or POST request is running.
 
 	// The fields below belong to the goroutine that serves the connection.
 	pollerID         int32

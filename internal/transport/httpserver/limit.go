@@ -152,16 +152,21 @@ func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {
 func (t *ConnectionTable) drainConnections(states ...connectionState) {
 	t.mu.Lock()
 	t.isDraining = true
-	var connections []*connection
+	t.mu.Unlock()
+	for _, c := range t.listConnections(states...) {
+		c.abortConnection()
+	}
+}
+
+func (t *ConnectionTable) listConnections(states ...connectionState) (connections []*connection) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, state := range states {
 		for c := t.byState[state].first; c != nil; c = c.entry.next {
 			connections = append(connections, c)
 		}
 	}
-	t.mu.Unlock()
-	for _, c := range connections {
-		c.abortConnection()
-	}
+	return connections
 }
 
 // expireConnections closes each connection whose request does not begin in time, until ctx ends.

@@ -48,6 +48,16 @@ type Options struct {
 	Logger   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// UploadShutdown may be nil.
+	UploadShutdown *UploadShutdown
+}
+
+// UploadShutdown lets the running PUT and POST requests of a server that is stopping continue after shutdownTimeout.
+type UploadShutdown struct {
+	// Aborted is closed to end those requests.
+	Aborted <-chan struct{}
+	// ReportStop is called once the server has no other request.
+	ReportStop func()
 }
 
 // server is the state of one call of Serve.
@@ -64,7 +74,7 @@ type server struct {
 }
 
 // Serve answers HTTP/1.1 requests on listener until ctx ends. It then closes listener, gives
-// running requests shutdownTimeout to finish, closes their connections and returns nil.
+// running requests shutdownTimeout to finish, closes their connections and returns nil. See also UploadShutdown.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) (err error) {
 	host.GrowDescriptorTable()
 	if options.CPUQueue == nil {
@@ -99,6 +109,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 
 	if err = s.acceptConnections(ctx, listener); ctx.Err() != nil {
 		err = nil
+	} else {
+		s.UploadShutdown = nil // The caller needs the error at once.
 	}
 	s.closeConnections()
 	s.workers.Close()
@@ -145,5 +157,17 @@ func (s *server) closeConnections() {
 		close(closed)
 	}()
 	_ = timing.WaitForChange(context.Background(), closed, shutdownTimeout) // The context never ends.
+	if uploads := s.UploadShutdown; uploads != nil {
+		for _, c := range s.Connections.listConnections(stateNew, stateActive) {
+			if !c.isUploading.Load() {
+				c.abortConnection()
+			}
+		}
+		uploads.ReportStop()
+		select {
+		case <-closed:
+		case <-uploads.Aborted:
+		}
+	}
 	s.Connections.drainConnections(stateNew, stateActive)
 }

@@ -42,6 +42,8 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 			if c.events.fin.isWatched && isHalfCloseAllowed(request) { // net/http ends its context at the FIN.
 				request = request.WithContext(c.ctx)
 			}
+			c.isUploading.Store(request.Method == http.MethodPut || request.Method == http.MethodPost)
+			defer c.isUploading.Store(false)
 			c.beginRequest(request)
 			c.callHandler(writer, request)
 		}),

@@ -1,12 +1,14 @@
 package requestbody
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/metadata"
 )
 
 // Memory limits, in bodies of the maximum size.
@@ -63,6 +65,16 @@ func NewBudget(maxBodyBytes int) *Budget {
 // caller must call Close.
 func (b *Budget) BeginUpload(stream, key string) *Upload {
 	return b.newUpload(&b.verified, stream, key)
+}
+
+// BeginCheckedUpload is BeginUpload for a key whose check has returned keyErr, which is not metadata.ErrInvalidKey.
+func (b *Budget) BeginCheckedUpload(stream, key string, keyErr error) *Upload {
+	if errors.Is(keyErr, metadata.ErrIssuedKeyUnverified) {
+		return b.newUpload(&b.issued, stream, "")
+	} else if keyErr != nil {
+		return b.newUpload(&b.unverified, stream, key)
+	}
+	return b.BeginUpload(stream, key)
 }
 
 func (b *Budget) newUpload(target *pool, stream, key string) *Upload {

@@ -39,12 +39,7 @@ func (r *Reader) UseBody(writer http.ResponseWriter, request *http.Request, stre
 	if errors.Is(keyErr, metadata.ErrInvalidKey) {
 		return api.NewInvalidKeyProblem(stream)
 	}
-	upload := r.budget.BeginUpload(stream, key)
-	if errors.Is(keyErr, metadata.ErrIssuedKeyUnverified) {
-		upload = r.budget.newUpload(&r.budget.issued, stream, "")
-	} else if keyErr != nil {
-		upload = r.budget.newUpload(&r.budget.unverified, stream, key)
-	}
+	upload := r.budget.BeginCheckedUpload(stream, key, keyErr)
 	defer upload.Close()
 	body, err := upload.ReadBody(writer, request, r.maxBytes)
 	if err != nil {
