@@ -32,7 +32,7 @@ type EncoderRecord struct {
 	MinIndex uint64 `json:"min_index,omitempty"`
 	// Variant is zero until the first file selects it, and then never changes.
 	Variant EncoderVariant `json:"variant,omitzero"`
-	// Renditions has each variant that a playlist has shown, unless that is index.m3u8. With two or more, Variant is unused.
+	// Renditions has each variant that a playlist or the first files have shown. With two or more, Variant is unused.
 	Renditions []EncoderRendition `json:"renditions,omitempty"`
 	// InitSections has the initialization sections by file name. The name is "" if it is unknown.
 	InitSections map[string][]byte `json:"sections_by_name,omitempty"`

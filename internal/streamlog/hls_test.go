@@ -2,6 +2,7 @@ package streamlog_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -124,8 +125,9 @@ func (c *hlsCluster) SwapEncoder(ctx context.Context, _ string, record metadata.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if record.Revision == c.record.Revision {
-		c.record = record
-		c.record.Revision++
+		encoded, _ := json.Marshal(record) // The real store has the same encoding.
+		c.record = metadata.EncoderRecord{Revision: record.Revision + 1}
+		_ = json.Unmarshal(encoded, &c.record)
 	}
 	return c.record, nil
 }

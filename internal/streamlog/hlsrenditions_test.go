@@ -100,6 +100,23 @@ func TestVariantsBecomeRenditions(t *testing.T) {
 		}},
 		"the file name of a stopped one": {senders: []variantSender{{name: "a", fileCount: 12}, {name: "a1", number: 1, fileCount: 2, isKilled: true}}, isLive: true,
 			expected: map[string]string{"a": "0.0 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 0.10 0.11"}},
+		"one named index": {senders: []variantSender{{name: "low", fileCount: 3}, {name: "index", number: 1, fileCount: 3, delay: 70 * time.Millisecond}},
+			expected: map[string]string{"low": "0.0 0.1 0.2", "index": "1.0 1.1 1.2"}},
+		"the first named index": {senders: []variantSender{{name: "index", fileCount: 3}, {name: "low", number: 1, fileCount: 3, delay: 70 * time.Millisecond}},
+			expected: map[string]string{"index": "0.0 | - 0.1 0.2", "low": "0.0 | 1.0 1.1 1.2"}},
+		"one named index at another server": {senders: []variantSender{
+			{name: "index", fileCount: 3, isMP4: true},
+			{name: "low", number: 1, fileCount: 3, isMP4: true, delay: 70 * time.Millisecond, chooseServer: func(int, int) int { return 1 }},
+		}, expected: map[string]string{"index": "A0.0 | - A0.1 A0.2", "low": "A0.0 | B1.0 B1.1 B1.2"}},
+		"names outside ASCII": {senders: []variantSender{{name: "高", fileCount: 3}, {name: "低", number: 1, fileCount: 3, delay: 70 * time.Millisecond}},
+			expected: map[string]string{"-": "0.0 0.1 0.2", "--ec7a7f65": "1.0 1.1 1.2"}},
+		"names outside ASCII at another server without etcd": {senders: []variantSender{
+			{name: "高", fileCount: 4, chooseServer: func(index, _ int) int { return index / 3 }},
+			{name: "低", number: 1, fileCount: 4, delay: 70 * time.Millisecond, chooseServer: func(index, _ int) int { return index / 3 }},
+		}, prepare: func(c *hlsCluster) { time.AfterFunc(7*time.Second, func() { c.isEtcdDown.Store(true) }) },
+			expected: map[string]string{"-": "0.0 0.1 0.2 0.3", "--ec7a7f65": "1.0 1.1 1.2 1.3"}},
+		"Latin-1 names": {senders: []variantSender{{name: "caf\xe9", fileCount: 3}, {name: "low", number: 1, fileCount: 3}},
+			expected: map[string]string{"caf-": "0.0 0.1 0.2", "low": "1.0 1.1 1.2"}},
 		"a ninth": {senders: repeatSender(9, variantSender{fileCount: 2}), expected: map[string]string{"v7": "7.0 7.1"}, expectedCause: "at most 8 renditions"},
 		"unaligned": {senders: []variantSender{{fileCount: 4}, {number: 1, fileCount: 3, duration: 2800 * time.Millisecond, delay: -time.Second / 2}},
 			expected: map[string]string{"v0": "0.0 0.1 0.2 0.3"}, expectedCause: "keyframes are not aligned"},
@@ -146,4 +163,13 @@ func TestVariantsThatAwaitEachResponseKeepTheirFirstFiles(t *testing.T) {
 			c.t.Errorf("the renditions have %q, expected all of their files:\n%s", actual, &c.responses)
 		}
 	})
+}
+
+func TestFileNameThatIsNotUTF8IsSaved(t *testing.T) {
+	runUploads(t, "Aa0 Aa1 end", func(c *hlsCluster) {
+		c.putFile(0, "1/d%E9but.mp4", formatBox("moov", "A"))
+		c.putFile(0, "1/caf%E90.m4s", formatBox("moof", "a0"))
+		c.putFile(1, "1/caf%E91.m4s", formatBox("moof", "a1"))
+		c.putFile(2, "1/%E9.m3u8", "#EXTM3U\n#EXT-X-MAP:URI=\"d\xe9but.mp4\"\n#EXTINF:2.0,\ncaf\xe91.m4s\n#EXT-X-ENDLIST\n")
+	})(t)
 }

@@ -75,8 +75,9 @@ func TestDurationsAtVariableFrameRatesAndWithoutVideo(t *testing.T) {
 	}
 }
 
+// Audio alone beside a complete variant is a rendition. It joins late here, so the first files have two numbers.
 func TestSeparateAudioAndVideoRefuseTheirRun(t *testing.T) {
-	for options, expectedCount := range map[[2]string]int{{"-vn", "-an"}: 1, {"-an", "-vn"}: 1, {"-vn", ""}: 1, {"", "-vn"}: 3} {
+	for options, expectedCount := range map[[2]string]int{{"-vn", "-an"}: 1, {"-an", "-vn"}: 1, {"-vn", ""}: 4, {"", "-vn"}: 4} {
 		first, _ := encodeFiles(t, options[0])
 		second, _ := encodeFiles(t, options[1])
 		runWithHLSCluster(t, func(c *hlsCluster) {

@@ -94,6 +94,13 @@ func TestEncodersSupplyRenditions(t *testing.T) {
 		"hls-mp4": func(_ *testing.T, s ingressStream) {
 			s.checkRenditions(s.startVariants(os.Getenv(modernFFmpegVariable), aligned, "-hls_segment_type fmp4", "%v/index.m3u8"), frames, "high", "low", "audio")
 		},
+		"hls-vod": func(_ *testing.T, s ingressStream) {
+			s.checkRenditions(s.startVariants("ffmpeg", aligned, "-hls_playlist_type vod", "%v.m3u8"), frames, "high", "low", "audio")
+		},
+		"hls-vod-mp4": func(_ *testing.T, s ingressStream) {
+			options := "-hls_playlist_type vod -hls_segment_type fmp4 -hls_fmp4_init_filename init_%v.mp4"
+			s.checkRenditions(s.startVariants(os.Getenv(modernFFmpegVariable), aligned, options, "%v.m3u8"), frames, "high", "low", "audio")
+		},
 		"rtmp-unaligned": func(_ *testing.T, s ingressStream) {
 			s.startMultitrack(unaligned, 1)
 			s.waitForHealth("keyframes of rendition 72p are not aligned")

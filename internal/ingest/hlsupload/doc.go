@@ -14,7 +14,8 @@
 //   - A run that shows a reused name or an unplayable format is refused from then on, with the cause in that record.
 //
 // A run with one variant needs no playlist, and its broadcast declares no rendition. It is identified by the pattern of its file
-// names, while a rendition is identified by its playlist. Only that identification (variant.go, renditions.go) differs.
+// names, while a rendition is identified by its playlist, or else by the prefix of its first file (unlisted.go). Only that
+// identification (variant.go, renditions.go) differs.
 //
 // All other state is local to a server, and affects only waits, durations and discontinuities. A timeout can
 // drop a file, but never attributes one.

@@ -48,8 +48,9 @@ type run struct {
 	startOnce sync.Once
 
 	// record is the run's latest known record. It outlasts the stored one.
-	record   metadata.EncoderRecord
-	listings listings
+	record     metadata.EncoderRecord
+	listings   listings
+	firstFiles firstFiles
 	// lastSaved has the latest file that this server has saved, without its body, for each rendition or "".
 	lastSaved map[string]*file
 	variants  variantOffers

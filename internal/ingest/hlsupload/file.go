@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/ingest"
@@ -26,10 +27,26 @@ type fileName struct {
 	index         uint64
 }
 
+const decimalDigits = "0123456789"
+
+func getStem(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+
+// decodeFileName returns a copy of name that the JSON of the run's record preserves. It reads each byte that is not UTF-8 as Latin-1.
+func decodeFileName(name string) string {
+	var decoded strings.Builder
+	for offset, letter := range name {
+		if letter == utf8.RuneError && !strings.HasPrefix(name[offset:], string(utf8.RuneError)) {
+			letter = rune(name[offset])
+		}
+		decoded.WriteRune(letter)
+	}
+	return decoded.String()
+}
+
 // parseFileName leaves pattern empty unless digits precede the extension.
 func parseFileName(name string) fileName {
-	stem := strings.TrimSuffix(name, path.Ext(name))
-	prefix := strings.TrimRight(stem, "0123456789")
+	stem := getStem(name)
+	prefix := strings.TrimRight(stem, decimalDigits)
 	index, err := strconv.ParseUint(stem[len(prefix):], 10, 63)
 	if err != nil {
 		return fileName{name: name}
@@ -209,7 +226,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	result, err := r.service.getOptions().Ingest.UploadSegment(ctx, upload)
 	if r.recordFailure(err); !awaitsPredecessor && isPredecessorMissing(err) {
 		err = newUnlistedProblem(f.name)
-	} else if f.rendition == "" && len(r.getRecord().Renditions) > 0 && hasProblemType(err, api.ProblemInvalidRequest) {
+	} else if f.rendition == "" && hasProblemType(err, api.ProblemInvalidRequest) {
 		if r.refreshRecord(ctx); r.getRecord().HasRenditions() {
 			err = errHasRenditions
 		}

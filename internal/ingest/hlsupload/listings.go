@@ -62,7 +62,7 @@ func (r *run) findListing(name string) listing {
 		}
 		// An old entry of another variant is that of an earlier file with the same name.
 		isOld := len(entries)-index > maxRecentCount || time.Since(entries[index].arrivedAt) > arrivalTimeout
-		if !isOld || !isMatched || matched.Name == entries[index].getRenditionName() {
+		if !isOld || !isMatched || matched.Name == entries[index].describeVariant(r.record.Renditions).Name {
 			return entries[index]
 		}
 	}

@@ -40,9 +40,10 @@ func newVariantOffers() variantOffers {
 
 // mergeVariant adds variant to variants, or completes its element. It ignores a variant beyond the limit.
 func mergeVariant(variants []metadata.EncoderRendition, variant metadata.EncoderRendition) []metadata.EncoderRendition {
+	variant.Name = chooseRenditionName(variants, variant)
 	if index := findRendition(variants, variant.Name); index < 0 && len(variants) < segment.MaxRenditionCount {
 		return append(variants, variant)
-	} else if index >= 0 && variants[index].BitrateBps == 0 && variants[index].Playlist == variant.Playlist {
+	} else if index >= 0 && variants[index].BitrateBps == 0 {
 		variants[index].Rendition = variant.Rendition
 	}
 	return variants
@@ -68,21 +69,19 @@ func (r *run) storeOffers(ctx context.Context) error {
 
 // checkVariant returns the reason why variant cannot be a rendition of record, or nil.
 func checkVariant(record metadata.EncoderRecord, variant metadata.EncoderRendition) error {
-	index := findRendition(record.Renditions, variant.Name)
-	if index < 0 && len(record.Renditions) == segment.MaxRenditionCount {
+	if findRendition(record.Renditions, chooseRenditionName(record.Renditions, variant)) < 0 && len(record.Renditions) == segment.MaxRenditionCount {
 		return api.NewInvalidRequest("variant %.60q is not saved, because a broadcast has at most %d renditions; shorten -var_stream_map", variant.Playlist, segment.MaxRenditionCount)
-	} else if index >= 0 && cmp.Or(record.Renditions[index].Playlist, variant.Playlist) != variant.Playlist {
-		return api.NewInvalidRequest("variants %.60q and %.60q give the same rendition name %q; rename one", variant.Playlist, record.Renditions[index].Playlist, variant.Name)
 	}
 	return nil
 }
 
 // offerPlaylist tells the other servers of the variant of last. The variant's file repeats a write that fails.
 func (r *run) offerPlaylist(ctx context.Context, last listing) error {
-	if !last.mayBeRendition() {
+	if !r.mayBeRendition(last) {
 		return nil
 	}
-	variant, record := last.describeVariant(), r.getRecord()
+	record := r.getRecord()
+	variant := last.describeVariant(record.Renditions)
 	if err := checkVariant(record, variant); err != nil || findRendition(record.Renditions, variant.Name) >= 0 {
 		return err
 	}
@@ -108,24 +107,27 @@ func describeFile(variant metadata.EncoderRendition, f *file, initSection []byte
 
 // offerFile lets a variant's first file wait for those of the others, so that one write declares them all.
 func (r *run) offerFile(ctx context.Context, f *file, own *ticket) {
-	record := r.getRecord()
-	if !f.listing.mayBeRendition() {
+	if !r.mayBeRendition(f.listing) {
 		return
-	} else if record.HasRenditions() {
-		r.updateState(func() { own.rendition, own.rank = f.listing.getRenditionName(), f.listing.sequence+1 })
 	}
+	joinQueue := func() {
+		r.updateState(func() {
+			if r.record.HasRenditions() {
+				own.rendition, own.rank = f.listing.describeVariant(r.record.Renditions).Name, f.listing.sequence+1
+			}
+		})
+	}
+	joinQueue()
 	var hasSaved bool
 	if r.readState(func() { hasSaved = len(r.lastSaved) > 0 }); hasSaved || (!f.isFirst && !f.listing.isOnlyFile) {
 		return
 	}
 	timing.SleepFor(ctx, time.Until(f.receivedAt.Add(variantTimeout/2))) // The section arrives with the file.
 	if initSection := r.getRecord().InitSections[f.listing.initSection]; initSection != nil || !f.needsInitSection() {
-		r.offerVariant(describeFile(f.listing.describeVariant(), f, initSection))
+		r.offerVariant(describeFile(f.listing.describeVariant(nil), f, initSection))
 	}
 	timing.SleepFor(ctx, time.Until(f.receivedAt.Add(variantTimeout)))
-	if r.getRecord().HasRenditions() {
-		r.updateState(func() { own.rendition, own.rank = f.listing.getRenditionName(), f.listing.sequence+1 })
-	}
+	joinQueue()
 }
 
 // declareVariant stores the declaration of variant, if f is its first file. That file then waits for the other declarations.

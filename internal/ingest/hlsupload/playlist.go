@@ -77,7 +77,7 @@ func resolveName(playlistName, uri string) string {
 	if err != nil || len(name) > maxFileNameBytes {
 		return ""
 	}
-	return strings.Clone(path.Join(path.Dir(playlistName), name))
+	return strings.Clone(path.Join(path.Dir(playlistName), decodeFileName(name)))
 }
 
 // applyPlaylist records the listings of parsed, and ends the run's broadcast after its last file if parsed has ended.

@@ -1,7 +1,9 @@
 package hlsupload
 
 import (
-	"path"
+	"cmp"
+	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strconv"
@@ -11,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// singlePlaylist is not the name of a variant, since ffmpeg requires %v in those. A run with that name waits for no other playlist.
+// singlePlaylist is the usual name for a run without variants. Its first file waits for no other playlist.
 const singlePlaylist = "index.m3u8"
 
 var (
@@ -19,27 +21,56 @@ var (
 	invalidNamePattern     = regexp.MustCompile(`[^A-Za-z0-9_-]`)
 )
 
-func (l listing) mayBeRendition() bool { return l.playlist != "" && l.playlist != singlePlaylist }
-
-// getRenditionName returns 720p for 720p.m3u8 and for 720p/index.m3u8.
-func (l listing) getRenditionName() string {
-	name := invalidNamePattern.ReplaceAllString(genericPlaylistPattern.ReplaceAllString(l.playlist, ""), "-")
-	if name == "" {
-		return "-"
-	}
-	return name[max(len(name)-segment.MaxRenditionNameBytes, 0):]
+// mayBeRendition reports whether the run may have other variants than that of l.
+func (r *run) mayBeRendition(l listing) (mayBe bool) {
+	r.readState(func() {
+		isOther := func(variant metadata.EncoderRendition) bool { return variant.Playlist != singlePlaylist }
+		mayBe = l.playlist != "" && (l.playlist != singlePlaylist || slices.ContainsFunc(r.record.Renditions, isOther) || r.listings.hasSeveralPlaylists())
+	})
+	return mayBe
 }
 
-// describeVariant returns what the entry tells about its variant.
-func (l listing) describeVariant() metadata.EncoderRendition {
+// chooseRenditionName returns the name that variant has among known, or would get. That is 720p for 720p.m3u8 and for 720p/index.m3u8.
+// A name that another variant has taken gets a checksum, so a server that knows only the names still tells the variants apart.
+func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.EncoderRendition) string {
+	isSame := func(other metadata.EncoderRendition) bool {
+		switch {
+		case variant.Playlist != "" && other.Playlist != "":
+			return variant.Playlist == other.Playlist
+		case variant.FilePrefix == "" || other.FilePrefix == "":
+			return false
+		case variant.Playlist == other.Playlist:
+			return variant.FilePrefix == other.FilePrefix
+		}
+		// Without a playlist, the final zeros of a name count as those of the number.
+		return strings.TrimRight(variant.FilePrefix, "0") == strings.TrimRight(other.FilePrefix, "0")
+	}
+	if index := slices.IndexFunc(known, isSame); index >= 0 {
+		return known[index].Name
+	} else if variant.Playlist == "" && variant.FilePrefix == "" { // It is recovered from the window.
+		return variant.Name
+	}
+	source := cmp.Or(variant.Playlist, strings.TrimRight(variant.FilePrefix, "_-./")+".m3u8")
+	name := cmp.Or(invalidNamePattern.ReplaceAllString(genericPlaylistPattern.ReplaceAllString(source, ""), "-"), "-")
+	shorten := func(name string) string { return name[max(len(name)-segment.MaxRenditionNameBytes, 0):] }
+	distinctName := shorten(fmt.Sprintf("%s-%08x", name, crc32.ChecksumIEEE([]byte(source))))
+	index := findRendition(known, shorten(name))
+	if findRendition(known, distinctName) >= 0 || (index >= 0 && known[index].Playlist+known[index].FilePrefix != "") {
+		return distinctName
+	}
+	return shorten(name)
+}
+
+// describeVariant returns what the entry tells about its variant, which has its name among known.
+func (l listing) describeVariant(known []metadata.EncoderRendition) metadata.EncoderRendition {
 	variant := metadata.EncoderRendition{Playlist: l.playlist, InitSection: l.initSection}
-	variant.Name = l.getRenditionName()
-	if prefix, found := strings.CutSuffix(strings.TrimSuffix(l.name, path.Ext(l.name)), strconv.FormatUint(l.sequence, 10)); found {
+	if prefix, found := strings.CutSuffix(getStem(l.name), strconv.FormatUint(l.sequence, 10)); found {
 		// By default the playlist's name is the prefix. In other names, several zeros pad the number.
 		if variant.FilePrefix = prefix; prefix+".m3u8" != l.playlist && strings.HasSuffix(prefix, "00") {
 			variant.FilePrefix = strings.TrimRight(prefix, "0")
 		}
 	}
+	variant.Name = chooseRenditionName(known, variant)
 	return variant
 }
 
@@ -56,7 +87,7 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	variants, newest := slices.Clone(r.record.Renditions), int64(-1)
 	for _, entries := range r.listings.byPlaylist { // A recovered record has no prefixes.
 		last := entries[len(entries)-1]
-		variants, newest = append(variants, last.describeVariant()), max(newest, int64(last.sequence))
+		variants, newest = append(variants, last.describeVariant(r.record.Renditions)), max(newest, int64(last.sequence))
 	}
 	for _, saved := range r.lastSaved {
 		if saved.rendition != "" {
@@ -65,7 +96,7 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	}
 	measureDistance := func(index uint64) int64 { return max(int64(index)-newest, newest-int64(index)) }
 	for _, variant := range variants {
-		digits, hasPrefix := strings.CutPrefix(strings.TrimSuffix(name, path.Ext(name)), variant.FilePrefix)
+		digits, hasPrefix := strings.CutPrefix(getStem(name), variant.FilePrefix)
 		number, err := strconv.ParseUint(digits, 10, 62)
 		switch {
 		case !hasPrefix || variant.FilePrefix == "" || err != nil || (found && variant.Name == matched.Name):

@@ -24,7 +24,11 @@ var errHasRenditions = errors.New("the run has several variants")
 
 // assignRendition makes f a file of its rendition, and stores that rendition's declaration, if the run has renditions.
 func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
-	if f.rendition == "" && f.listing.mayBeRendition() && r.getRecord().Variant.Playlist != f.listing.playlist && !r.getRecord().HasRenditions() {
+	if f.rendition == "" && f.listing.playlist == "" {
+		if err := r.storeUnlistedVariants(ctx, f); err != nil {
+			return err
+		}
+	} else if f.rendition == "" && r.mayBeRendition(f.listing) && r.getRecord().Variant.Playlist != f.listing.playlist && !r.getRecord().HasRenditions() {
 		if err := r.findRenditions(ctx, f); err != nil {
 			return err
 		}
@@ -33,7 +37,7 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	if f.rendition != "" || !record.HasRenditions() {
 		return nil
 	}
-	variant, index, found := f.listing.describeVariant(), f.listing.sequence, f.listing.playlist != ""
+	variant, index, found := f.listing.describeVariant(record.Renditions), f.listing.sequence, f.listing.playlist != ""
 	if !found {
 		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {
 			return newUnlistedProblem(f.name)
@@ -46,6 +50,8 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	if err := r.declareVariant(ctx, variant, f); err != nil {
 		return err
 	}
+	variant.Name = chooseRenditionName(r.getRecord().Renditions, variant) // Another variant may have taken it meanwhile.
+	r.updateState(func() { own.rendition = variant.Name })
 	f.rendition, f.pattern, f.index, f.listing.unusedIndexCount, f.predecessor = variant.Name, "", index, 0, nil
 	f.isFirst = index == 0 || (f.isFirst && f.needsInitSection())
 	return nil
@@ -104,7 +110,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 	if !hasEnded {
 		return r.checkAlignment(last)
 	}
-	name := last.getRenditionName()
+	name := last.describeVariant(r.getRecord().Renditions).Name
 	own := &ticket{runName: r.name, rendition: name, rank: last.sequence + 2, receivedAt: time.Now()}
 	if err := r.addTicket(own); err != nil {
 		return err

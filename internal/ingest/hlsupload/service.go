@@ -255,7 +255,7 @@ func (s *Service) servePlaylist(writer *detachableResponse, request *http.Reques
 	if err != nil {
 		return err
 	}
-	parsed, err := parsePlaylist(strings.Clone(request.PathValue("file")), string(body))
+	parsed, err := parsePlaylist(decodeFileName(request.PathValue("file")), string(body))
 	if err != nil {
 		return err
 	}
@@ -268,11 +268,12 @@ func (s *Service) servePlaylist(writer *detachableResponse, request *http.Reques
 // useMediaBody holds a ticket while the body of request arrives, and while it calls use.
 func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request, source *run, maxBytes int, use func([]byte, *ticket) error) error {
 	own := &ticket{runName: source.name, isArriving: true}
-	if name := parseFileName(request.PathValue("file")); name.pattern != "" {
+	name := parseFileName(decodeFileName(request.PathValue("file")))
+	if name.pattern != "" {
 		own.rank = name.index + 1
 	}
 	source.readState(func() {
-		if rendition, index, found := source.matchFileName(request.PathValue("file")); found {
+		if rendition, index, found := source.matchFileName(name.name); found {
 			own.rendition, own.rank = rendition.Name, index+1
 		}
 	})
@@ -293,7 +294,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 
 // serveMedia stores an initialization section, or saves a segment file.
 func (r *run) serveMedia(writer *detachableResponse, request *http.Request, body []byte, own *ticket) error {
-	name := strings.Clone(request.PathValue("file"))
+	name := decodeFileName(request.PathValue("file"))
 	bitrateBps, err := ingest.ParseBitrate(request.Header)
 	if err != nil {
 		return err
@@ -313,6 +314,7 @@ func (r *run) serveMedia(writer *detachableResponse, request *http.Request, body
 	if err != nil {
 		return err
 	}
+	r.updateState(func() { r.firstFiles.addFile(complete) })
 	if r.mustAnswerEarly(request, complete) {
 		r.answerEarly(writer, complete)
 	}

@@ -13,7 +13,7 @@ import (
 
 func newVariantProblem(fileName string) error {
 	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number (no -strftime), "+
-		"or a distinct variant name other than index and no -hls_playlist_type vod", fileName)
+		"or a playlist for each variant", fileName)
 }
 
 // admitFile checks that f belongs to the run, and returns the initialization section that f lacks, if any.
@@ -31,7 +31,10 @@ func (r *run) admitFile(ctx context.Context, f *file) (initSection []byte, err e
 			return nil, err
 		}
 	}
-	return r.loadInitSection(ctx, f)
+	if initSection, err = r.loadInitSection(ctx, f); err == nil && f.rendition == "" && f.listing.playlist == "" {
+		r.declareFirstFile(f, initSection)
+	}
+	return initSection, err
 }
 
 // loadVariant gives the run's record its variant, which the run's first file selects.
@@ -85,5 +88,8 @@ func selectVariant(record *metadata.EncoderRecord, f *file) error {
 	}
 	variant.HasAudio, variant.HasVideo = inspectTracks(slices.Concat(initSection, f.upload.Body))
 	record.Variant = variant
+	if f.listing.playlist == singlePlaylist { // Another variant may follow, at any server.
+		record.Renditions = mergeVariant(record.Renditions, describeFile(f.listing.describeVariant(nil), f, initSection))
+	}
 	return nil
 }

@@ -1,0 +1,134 @@
+package hlsupload
+
+import (
+	"context"
+	"hash/crc32"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/segment"
+)
+
+// With -hls_playlist_type vod, ffmpeg sends its playlists only at the end. The variants then show in the run's first files, which
+// have different contents, the same timestamps, and names that end in the same number.
+
+// firstFiles has the first files of a run at this server, up to the first with other timestamps.
+type firstFiles struct {
+	timing     media.Timing
+	stems      []string // The names without their extensions.
+	checksums  []uint32
+	isComplete bool
+	// declaration is that of the first file, if it was saved before the others arrived.
+	declaration segment.Rendition
+}
+
+func (g *firstFiles) addFile(f *file) {
+	if g.isComplete || slices.Contains(g.stems, getStem(f.name)) {
+		return
+	} else if len(g.stems) == 0 {
+		g.timing = f.timing
+	}
+	stems, checksum := append(slices.Clone(g.stems), getStem(f.name)), crc32.ChecksumIEEE(f.upload.Body)
+	g.isComplete = 2*media.MeasureDistance(g.timing.Start, f.timing.Start) >= min(g.timing.Duration, f.timing.Duration) ||
+		slices.Contains(g.checksums, checksum) || findSharedNumber(stems) == "" || len(stems) > segment.MaxRenditionCount ||
+		slices.Contains(stems, findSharedNumber(stems)) // A name without a prefix shows no variant.
+	if !g.isComplete {
+		g.stems, g.checksums = stems, append(g.checksums, checksum)
+	}
+}
+
+// findSharedNumber returns the media sequence number with which all stems end, or "". Digits before it belong to the variants' names.
+func findSharedNumber(stems []string) string {
+	getDigits := func(stem string) string { return stem[len(strings.TrimRight(stem, decimalDigits)):] }
+	shared, isWhole := getDigits(stems[0]), true
+	for _, stem := range stems[1:] {
+		for isWhole = isWhole && getDigits(stem) == shared; !strings.HasSuffix(stem, shared); {
+			shared = shared[1:]
+		}
+	}
+	if !isWhole && strings.HasSuffix(shared, "0") { // The default start number, as in cam110 and cam210.
+		return shared[len(strings.TrimRight(shared, "0")):]
+	}
+	return shared
+}
+
+// describeVariants returns the variants of the files, without their names.
+func (g *firstFiles) describeVariants() (variants []metadata.EncoderRendition) {
+	for _, stem := range g.stems {
+		variants = append(variants, metadata.EncoderRendition{FilePrefix: strings.TrimSuffix(stem, findSharedNumber(g.stems))})
+	}
+	if len(variants) > 0 {
+		variants[0].Rendition = g.declaration
+	}
+	return variants
+}
+
+// declareFirstFile takes an unlisted file that is about to be saved as the only variant.
+func (r *run) declareFirstFile(f *file, initSection []byte) {
+	var isFirst bool
+	if r.readState(func() { isFirst = slices.Index(r.firstFiles.stems, getStem(f.name)) == 0 }); isFirst {
+		declaration := describeFile(metadata.EncoderRendition{}, f, initSection).Rendition
+		r.updateState(func() { r.firstFiles.declaration = declaration })
+	}
+}
+
+// assignInitSections gives each variant the only section that is in its directory, or whose name ends like its own. It reports
+// whether each has got another. The number in init_1.mp4 is a position in -var_stream_map, which names need not show.
+func assignInitSections(variants []metadata.EncoderRendition, sectionNames []string) bool {
+	getLastWord := func(name string) string {
+		name = strings.TrimRight(name, "_-.")
+		return name[strings.LastIndexAny(name, "_-./")+1:]
+	}
+	for _, isSectionOf := range []func(section, prefix string) bool{
+		func(section, prefix string) bool { return path.Dir(section) == path.Dir(prefix) },
+		func(section, prefix string) bool { return getLastWord(getStem(section)) == getLastWord(prefix) },
+	} {
+		assigned := make(map[string]bool)
+		for index, variant := range variants {
+			matches := slices.DeleteFunc(slices.Clone(sectionNames), func(section string) bool { return !isSectionOf(section, variant.FilePrefix) })
+			if len(matches) == 1 {
+				variants[index].InitSection, assigned[matches[0]] = matches[0], true
+			}
+		}
+		if len(assigned) == len(variants) {
+			return true
+		}
+	}
+	return false
+}
+
+// storeUnlistedVariants adds the variants of the run's first files to its record, if f is one of several.
+func (r *run) storeUnlistedVariants(ctx context.Context, f *file) error {
+	var variants []metadata.EncoderRendition
+	r.readState(func() {
+		if slices.Contains(r.firstFiles.stems, getStem(f.name)) {
+			variants = r.firstFiles.describeVariants()
+		}
+	})
+	if len(variants) < 2 {
+		return nil
+	}
+	if f.needsInitSection() {
+		if len(r.getRecord().InitSections) < len(variants) {
+			r.refreshRecordFor(ctx, f)
+		}
+		if sectionNames := slices.Collect(maps.Keys(r.getRecord().InitSections)); len(sectionNames) < len(variants) {
+			return errInitSectionMissing
+		} else if !assignInitSections(variants, sectionNames) {
+			return newUnmatchedSectionProblem(f.name)
+		}
+	}
+	for _, variant := range variants {
+		r.offerVariant(variant)
+	}
+	return r.storeOffers(ctx)
+}
+
+func newUnmatchedSectionProblem(fileName string) error {
+	return api.NewInvalidRequest("no playlist or name shows the initialization section of file %.60q; add -hls_fmp4_init_filename init_%%v.mp4", fileName)
+}

@@ -1,0 +1,92 @@
+package hlsupload
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+)
+
+// describeFirstFiles returns the variants of files whose timestamps advance by step.
+func describeFirstFiles(names []string, step time.Duration) (variants []metadata.EncoderRendition) {
+	var group firstFiles
+	for index, name := range names {
+		group.addFile(&file{
+			fileName: parseFileName(name), upload: ingest.Upload{Body: []byte(name)},
+			timing: media.Timing{Start: time.Duration(index) * step, Duration: 2 * time.Second},
+		})
+	}
+	for _, variant := range group.describeVariants() {
+		variants = mergeVariant(variants, variant)
+	}
+	return variants
+}
+
+func TestFirstFilesShowTheirVariants(t *testing.T) {
+	for _, test := range []struct {
+		names    string
+		step     time.Duration
+		expected string
+	}{
+		{"high0.ts low0.ts high1.ts", 0, "high=high low=low"},
+		{"v00.ts v10.ts v20.ts", 20 * time.Millisecond, "v0=v0 v1=v1 v2=v2"},
+		{"high10.ts low10.ts", 0, "high=high low=low"},
+		{"cam110.ts cam210.ts", 0, "cam11=cam11 cam21=cam21"},
+		{"v05.ts v15.ts", 0, "v0=v0 v1=v1"},
+		{"high/index0.ts low/index0.ts", 0, "high=high/index low=low/index"},
+		{"high_000.ts low_000.ts", 0, "high=high_ low=low_"},
+		{"index0.ts index10.ts", 20 * time.Second, "index=index"},
+		{"index0.ts index1.ts index10.ts", 0, "index=index"},
+	} {
+		var actual []string
+		for _, variant := range describeFirstFiles(strings.Fields(test.names), test.step) {
+			actual = append(actual, variant.Name+"="+variant.FilePrefix)
+		}
+		if strings.Join(actual, " ") != test.expected {
+			t.Errorf("names and prefixes of %q = %q, expected %q", test.names, actual, test.expected)
+		}
+	}
+}
+
+func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
+	for _, test := range [][3]string{
+		{"stream_00.m4s stream_10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
+		{"high0.m4s low0.m4s", "init_low.mp4 init_high.mp4", "init_high.mp4 init_low.mp4"},
+		{"high/0.m4s low/0.m4s", "low/init_0.mp4 high/init_1.mp4", "high/init_1.mp4 low/init_0.mp4"},
+		{"cam_10.m4s cam_20.m4s", "init_0.mp4 init_1.mp4", ""},
+	} {
+		var actual []string
+		if variants := describeFirstFiles(strings.Fields(test[0]), 0); assignInitSections(variants, strings.Fields(test[1])) {
+			actual = []string{variants[0].InitSection, variants[1].InitSection}
+		}
+		if strings.Join(actual, " ") != test[2] {
+			t.Errorf("sections of %q among %q = %q, expected %q", test[0], test[1], actual, test[2])
+		}
+	}
+}
+
+// These are ffmpeg's default names for variants with name:high and name:low.
+func TestNamedMP4VariantsWithoutPlaylistsGetTheirSections(t *testing.T) {
+	variants := describeFirstFiles([]string{"high0.m4s", "low0.m4s"}, 0)
+	isAssigned := assignInitSections(variants, []string{"init_0.mp4", "init_1.mp4"})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !isAssigned {
+			t.Errorf("variants = %+v, expected a section for each", variants)
+		}
+	})
+}
+
+func FuzzFirstFiles(f *testing.F) {
+	f.Add("v00.ts", "v10.ts")
+	f.Add("0.ts", "caf\xe900.ts")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		variants := describeFirstFiles([]string{decodeFileName(first), decodeFileName(second)}, 0)
+		if len(variants) == 2 && (variants[0].Name == variants[1].Name || variants[0].Name == "" || variants[1].Name == "") {
+			t.Errorf("variants = %+v, expected two distinct names", variants)
+		}
+	})
+}
