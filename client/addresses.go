@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/transport/hedgeddial"
+	"bitlark.example/bitlark/internal/transport/http1"
 )
 
 // connectionAttemptDelay is the wait for one address before the next is dialed too, as in Happy Eyeballs.
@@ -39,7 +40,7 @@ type rotatingTransport struct {
 }
 
 func newRotatingTransport(base *http.Transport) rotatingTransport {
-	transport := base.Clone()
+	transport := http1.CloneTransport(base)
 	rotation := &addressRotation{dial: transport.DialContext, lookUpHost: net.DefaultResolver.LookupNetIP, lastAddresses: map[string]netip.Addr{}}
 	if rotation.dial == nil {
 		rotation.dial = new(net.Dialer).DialContext

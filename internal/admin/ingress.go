@@ -33,6 +33,7 @@ func fetchIngressStatus(ctx context.Context, baseURL string) (status api.Ingress
 	if err != nil {
 		return status, err
 	}
+	request.Close = true // A timeout would not close a lost HTTP/2 connection.
 	response, err := http.DefaultTransport.RoundTrip(request)
 	if err != nil {
 		return status, err

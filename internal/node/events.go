@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/events"
 	"bitlark.example/bitlark/internal/events/webhook"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/transport/http1"
 )
 
 // CheckWebhookSecrets returns the error with which webhook-secret-file would stop the start of a directory node.
@@ -38,7 +39,7 @@ func loadWebhookSigner(settings config.Directory) (webhook.Signer, error) {
 func (m *member) addEventServices(mux *access.Mux, webhookURLs []string, signer webhook.Signer) {
 	feed := events.NewFeed(events.Options{Self: m.self.ID, Roster: m.metadata, Store: m.metadata.EventStore, Logger: m.Logger, Metrics: m.Metrics})
 	feed.RegisterRoutes(mux)
-	transport, metrics := http.DefaultTransport.(*http.Transport).Clone(), webhook.NewMetrics(m.Metrics)
+	transport, metrics := http1.CloneTransport(http.DefaultTransport.(*http.Transport)), webhook.NewMetrics(m.Metrics)
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, webhook.MaxConcurrentRequests
 	m.addServices(feed.Run, func(ctx context.Context) error { <-ctx.Done(); transport.CloseIdleConnections(); return nil })
 	for _, url := range webhookURLs {
