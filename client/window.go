@@ -68,7 +68,7 @@ func NewWindow(options WindowOptions) (window *Window, err error) {
 	return &Window{options: options, client: http.Client{Transport: selectTransport(options.Transport)}}, nil
 }
 
-// ListSegments has each segment that was saved before the call, except those of the last 3 s during a failover. It returns
+// ListSegments has each segment that was saved before the call, unless the listing is not complete. It returns
 // ErrStreamOffline if the stream has no window.
 func (w *Window) ListSegments(ctx context.Context) (listing WindowListing, err error) {
 	err = w.readResource(ctx, "/segments", w.options.Rendition, listTimeout, func(response *http.Response) error {

@@ -47,8 +47,8 @@ func (s WindowSegment) GetDuration() time.Duration {
 type WindowListing struct {
 	// Segments ascend by Number, across broadcasts.
 	Segments []WindowSegment `json:"segments"`
-	// IsComplete is false during a repair or after the loss of both holders. Segments may then lack any saved segment, and
-	// PreviousNumber may be too low.
+	// IsComplete is false during a repair, after the loss of both holders, or if neither the second holder nor etcd answers.
+	// Segments may then lack any saved segment, and PreviousNumber may be too low.
 	IsComplete bool `json:"complete"`
 }
 
@@ -67,7 +67,7 @@ func (l WindowListing) SelectRange(start, end time.Time) ([]WindowSegment, error
 	selected := slices.DeleteFunc(slices.Clone(l.Segments), func(s WindowSegment) bool { return s.IsGap || endsByStart(s) || startsAtEnd(s) })
 	switch {
 	case !l.IsComplete && mayLackSegment:
-		return nil, NewProblem(http.StatusServiceUnavailable, ProblemUnavailable, "the window is being repaired, and may lack a segment of that time").WithRetryAfter(time.Second)
+		return nil, NewProblem(http.StatusServiceUnavailable, ProblemUnavailable, "the window may lack a segment of that time, because it is being repaired or a holder cannot be reached").WithRetryAfter(time.Second)
 	case len(selected) > 0:
 		return selected, nil
 	case len(l.Segments) > 0 && startsAtEnd(l.Segments[0]):

@@ -58,14 +58,23 @@ type Segment struct {
 	Body    []byte
 	// Parts divide Body. They are nil if PartCount is 0.
 	Parts []PartInfo
+	// PrecedingGapCount is how many numbers up to PreviousNumber this server knows to have no content in the rendition.
+	PrecedingGapCount uint64
+}
+
+// GetPreviousContentNumber returns the highest number below s that may have content, or 0.
+func (s *Segment) GetPreviousContentNumber() uint64 {
+	return s.PreviousNumber - min(s.PrecedingGapCount, s.PreviousNumber)
 }
 
 // Listing describes the window of a stream.
 type Listing struct {
 	// Segments are in ascending order, across broadcasts.
 	Segments []Info
-	// IsComplete is false during a repair, when Segments may lack any saved segment.
+	// IsComplete is false if Segments may lack a saved segment, as during a repair.
 	IsComplete bool
+	// IsPrefix is true if only segments after the last of Segments may be missing.
+	IsPrefix bool
 }
 
 // Proof states that at ValidAt no segment or gap above NewestNumber had been saved in one rendition.
@@ -80,6 +89,11 @@ type Proof struct {
 	Ended bool
 	// IsFinal is true if Ended, and the stream record says that the broadcaster has not returned in time.
 	IsFinal bool
+	// IsStarting is true if a broadcast runs, and has no whole segment in the rendition yet. NewestNumber is then 0, or belongs
+	// to an earlier broadcast. IsExpired is true if, besides, the window lacks that number.
+	IsStarting, IsExpired bool
+	// Epoch is that of the holders that have issued the proof.
+	Epoch uint64
 	// ValidAt is a lower bound on this process's monotonic clock.
 	ValidAt time.Time
 }

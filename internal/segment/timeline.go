@@ -18,6 +18,25 @@ type Timeline struct {
 	PeakBitrateBps int64 `json:",omitzero"`
 	// DurationPeaks covers all segments of the stream up to this one.
 	DurationPeaks DurationPeaks `json:",omitzero"`
+	// HasExtraDiscontinuity is true if a playlist marks the segment although Info.Discontinuity is false. The rendition has then lost
+	// content that no gap covers, or follows one that has: the variants of a stream need the same discontinuity sequence numbers.
+	HasExtraDiscontinuity bool `json:",omitzero"`
+	// ExtraDiscontinuityCount is the number of such segments in the rendition, up to and including this one.
+	ExtraDiscontinuityCount uint64 `json:",omitzero"`
+}
+
+// IsDiscontinuous reports whether the segment does not continue the previous content of its rendition.
+func (i *Info) IsDiscontinuous() bool { return i.Discontinuity || i.FollowsGap }
+
+// GetDiscontinuitySequence returns the HLS discontinuity sequence number of the segment.
+func (i *Info) GetDiscontinuitySequence() uint64 {
+	return i.DiscontinuityCount + i.ExtraDiscontinuityCount
+}
+
+// HasDiscontinuityTag reports whether EXT-X-DISCONTINUITY precedes the segment in a live playlist. A segment that
+// IsDiscontinuous has that tag, or follows an EXT-X-GAP.
+func (i *Info) HasDiscontinuityTag() bool {
+	return i.Discontinuity && i.DiscontinuityCount > 0 || i.HasExtraDiscontinuity
 }
 
 // GetMediaSequence returns the HLS media sequence number of the segment.

@@ -1,9 +1,11 @@
 package streamlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,21 +21,11 @@ func (s *Service) ListWindow(ctx context.Context, stream string) (segment.Listin
 	return s.ListRenditionWindow(ctx, stream, "")
 }
 
-// ListRenditionWindow is ListWindow in the rendition that selector resolves to. It includes the gaps.
+// ListRenditionWindow is ListWindow in the rendition that selector resolves to. It includes the gaps. It takes the first answer
+// of a current holder, so even a complete listing may lack the newest segments.
 func (s *Service) ListRenditionWindow(ctx context.Context, stream, selector string) (segment.Listing, error) {
-	response, err := s.listSegments(ctx, stream, selector)
-	if err != nil {
-		return segment.Listing{}, err
-	}
-	return decodeListing(response), nil
-}
-
-func decodeListing(response *logpb.DescribeResponse) segment.Listing {
-	listing := segment.Listing{Segments: make([]segment.Info, len(response.Segments)), IsComplete: response.MissingCount == 0}
-	for index, described := range response.Segments {
-		listing.Segments[index] = logpb.DecodeSegment(described).Info
-	}
-	return listing
+	listing, err := s.listWithEvidence(ctx, stream, selector, true)
+	return listing.Listing, err
 }
 
 // ListRenditionUploads is ListWindow with the upload of each segment, in the rendition that selector resolves to. It includes
@@ -53,8 +45,9 @@ func (s *Service) listSegments(ctx context.Context, stream, selector string) (*l
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for route := s.findRoute(ctx, stream); ; route = s.getKnownRoute(stream) {
-		if listing := s.requestListing(ctx, stream, selector, route); listing != nil {
-			return listing, nil
+		listings := s.requestListings(ctx, stream, selector, route, isCurrentAndRepaired)
+		if listings = slices.DeleteFunc(listings, func(listing *logpb.DescribeResponse) bool { return !listing.Current }); len(listings) > 0 {
+			return slices.MinFunc(listings, compareListings), nil
 		}
 		record, err := s.lookUpRecord(ctx, stream)
 		if err == nil && (record.Revision == 0 || record.Retired) {
@@ -66,9 +59,27 @@ func (s *Service) listSegments(ctx context.Context, stream, selector string) (*l
 	}
 }
 
-// requestListing returns the most complete listing of a current holder of route, or nil. It asks
-// both holders at once, and after one answer waits at most readHedgeDelay for a better one.
-func (s *Service) requestListing(ctx context.Context, stream, selector string, route *logpb.Route) (best *logpb.DescribeResponse) {
+func isCurrentAndRepaired(listing *logpb.DescribeResponse) bool {
+	return listing.Current && listing.MissingCount == 0
+}
+
+// compareListings orders the listings of holders from the best to the worst.
+func compareListings(a, b *logpb.DescribeResponse) int {
+	getClosingCount := func(listing *logpb.DescribeResponse) int {
+		if listing.IsClosingSegment {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(b.Route.GetEpoch(), a.Route.GetEpoch()), cmp.Compare(a.MissingCount, b.MissingCount),
+		cmp.Compare(getClosingCount(a), getClosingCount(b)))
+}
+
+// requestListings asks both servers of route at once, and returns the listings of those that are holders. After one answer it
+// waits at most readHedgeDelay for the other, and not at all if isSufficient accepts the first.
+func (s *Service) requestListings(
+	ctx context.Context, stream, selector string, route *logpb.Route, isSufficient func(*logpb.DescribeResponse) bool,
+) (listings []*logpb.DescribeResponse) {
 	if route.GetOwner() == "" {
 		return nil
 	}
@@ -77,28 +88,28 @@ func (s *Service) requestListing(ctx context.Context, stream, selector string, r
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	holders := []string{route.Owner, route.Backup}
-	listings := make(chan *logpb.DescribeResponse, len(holders))
+	answers := make(chan *logpb.DescribeResponse, len(holders))
 	for _, id := range holders {
 		calls.Go(func() {
-			listings <- s.describeStream(ctx, id, &logpb.DescribeRequest{Stream: stream, ListSegments: true, Rendition: selector})
+			answers <- s.describeStream(ctx, id, &logpb.DescribeRequest{Stream: stream, ListSegments: true, Rendition: selector})
 		})
 	}
 	var timeout <-chan time.Time
 	for range holders {
 		select {
 		case <-timeout:
-			return best
-		case listing := <-listings:
-			if listing.GetCurrent() && (best == nil || listing.MissingCount < best.MissingCount) {
-				best = listing
+			return listings
+		case answer := <-answers:
+			if answer.GetIsHolder() {
+				listings = append(listings, answer)
+				if isSufficient(answer) {
+					return listings
+				}
 			}
-			if best != nil && best.MissingCount == 0 {
-				return best
-			}
-			if listing != nil {
+			if answer != nil {
 				timeout = time.After(readHedgeDelay)
 			}
 		}
 	}
-	return best
+	return listings
 }

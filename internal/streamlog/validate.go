@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -49,6 +50,9 @@ func (s *Service) newUploadRequest(upload ingest.Upload) (*logpb.SubmitRequest, 
 	duration := cmp.Or(upload.Duration, ownership.DefaultDuration)
 	if duration < ingest.MinDuration || duration > segment.MaxDuration {
 		return nil, api.NewInvalidRequest("segment duration is %v, expected %v to %v", duration, ingest.MinDuration, segment.MaxDuration)
+	}
+	if upload.Index == math.MaxUint64 { // Its successor would be index 0.
+		return nil, api.NewInvalidRequest("index is %d, expected a lower one", upload.Index)
 	}
 	if err := s.validateRenditions(upload); err != nil {
 		return nil, err

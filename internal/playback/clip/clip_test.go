@@ -73,6 +73,7 @@ func formatRange(start, end int) string {
 func TestClipListsTheSegmentsOfItsRange(t *testing.T) {
 	keep := func(*segment.Listing) {}
 	removeFifth := func(l *segment.Listing) { l.Segments, l.IsComplete = slices.Delete(l.Segments, 4, 5), false }
+	keepPrefix := func(l *segment.Listing) { l.IsComplete, l.IsPrefix = false, true }
 	renditions, _ := segment.NewRenditions([]segment.Rendition{{Name: "low", BitrateBps: 1}})
 	for name, test := range map[string]struct {
 		change          func(*segment.Listing)
@@ -95,6 +96,9 @@ func TestClipListsTheSegmentsOfItsRange(t *testing.T) {
 		"a rendition":                {func(l *segment.Listing) { l.Segments[2].Renditions = renditions }, formatRange(4, 8) + "&rendition=low", "2.ts 3.ts?rendition=low"},
 		"a repair in the range":      {removeFifth, formatRange(9, 11), "status 503"},
 		"a repair outside the range": {removeFifth, formatRange(4, 8), "2.ts 3.ts"},
+		"up to the end of a prefix":  {keepPrefix, formatRange(0, 20), "1.ts 2.ts 3.ts 4.ts 5.ts 6.ts 7.ts 8.ts 9.ts"},
+		"beyond the end of a prefix": {keepPrefix, formatRange(0, 21), "status 503"},
+		"a prefix without an end":    {keepPrefix, "start=1970-01-01T00:00:17Z", "status 503"},
 		"an unknown predecessor": {func(l *segment.Listing) {
 			removeFifth(l)
 			l.Segments[4].PreviousNumber = 4

@@ -24,7 +24,10 @@ func (s *service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	}
 	var firstNumber uint64 // A player needs time to fetch the oldest segment before it expires.
 	if count := len(listing.Segments); count > 0 {
-		firstNumber = listing.Segments[count-1].WindowStart
+		newest := listing.Segments[count-1]
+		firstNumber = newest.WindowStart
+		isCovered := !end.IsZero() && end.UnixMilli() <= time.Unix(0, newest.ProgramTimeNanos).Add(newest.Duration).UnixMilli()
+		listing.IsComplete = listing.IsComplete || listing.IsPrefix && isCovered
 	}
 	selected, err := describeWindow(listing, firstNumber).SelectRange(start, end)
 	if err != nil {

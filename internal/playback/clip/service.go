@@ -113,7 +113,7 @@ func describeWindow(listing segment.Listing, firstNumber uint64) api.WindowListi
 		if info.Number >= firstNumber {
 			described.Segments = append(described.Segments, api.WindowSegment{
 				Number: info.Number, PreviousNumber: info.PreviousNumber, ProgramTime: time.Unix(0, info.ProgramTimeNanos).UTC(), DurationSeconds: info.Duration.Seconds(),
-				Discontinuity: info.Discontinuity || info.FollowsGap, ContentType: info.ContentType, Size: info.Size, Rendition: info.GetRenditionName(), IsGap: info.IsGap,
+				Discontinuity: info.IsDiscontinuous(), ContentType: info.ContentType, Size: info.Size, Rendition: info.GetRenditionName(), IsGap: info.IsGap,
 			})
 		}
 	}
@@ -135,7 +135,7 @@ func (s *service) serveFile(writer http.ResponseWriter, request *http.Request) e
 
 // selectFragments keeps the initialization section at a discontinuity, because VLC ignores a second EXT-X-MAP.
 func selectFragments(saved *segment.Segment) ([]byte, error) {
-	if _, fragments, isMP4 := media.SplitMP4(saved.Body); isMP4 && (!saved.Discontinuity || saved.DiscontinuityCount == 0) {
+	if _, fragments, isMP4 := media.SplitMP4(saved.Body); isMP4 && (!saved.IsDiscontinuous() || saved.PreviousNumber == 0) {
 		return fragments, nil
 	}
 	return saved.Body, nil

@@ -755,8 +755,14 @@ type DescribeResponse struct {
 	DiskFaults map[string]string `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// True if former holders may return with segments from before a forced failover, which missing_count omits.
 	HasUnresolvedRange bool `protobuf:"varint,61,opt,name=has_unresolved_range,json=hasUnresolvedRange,proto3" json:"has_unresolved_range,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// True if the server is a holder that has not sealed route.epoch, and excludes a forced failover.
+	IsTrusted bool `protobuf:"varint,70,opt,name=is_trusted,json=isTrusted,proto3" json:"is_trusted,omitempty"`
+	// True if the server is the owner, and its entry in flight closes a segment of the rendition. The backup may have exposed that.
+	IsClosingSegment bool `protobuf:"varint,71,opt,name=is_closing_segment,json=isClosingSegment,proto3" json:"is_closing_segment,omitempty"`
+	// True if the server is a holder, and a broadcast runs.
+	IsLive        bool `protobuf:"varint,72,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -841,6 +847,27 @@ func (x *DescribeResponse) GetDiskFaults() map[string]string {
 func (x *DescribeResponse) GetHasUnresolvedRange() bool {
 	if x != nil {
 		return x.HasUnresolvedRange
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetIsTrusted() bool {
+	if x != nil {
+		return x.IsTrusted
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetIsClosingSegment() bool {
+	if x != nil {
+		return x.IsClosingSegment
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
 	}
 	return false
 }
@@ -1257,7 +1284,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"saveRecord\x12%\n" +
 	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12\x1c\n" +
 	"\trendition\x18\x06 \x01(\tR\trendition\x12!\n" +
-	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\xc5\x03\n" +
+	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\xab\x04\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -1267,7 +1294,11 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\tis_holder\x18\x15 \x01(\bR\bisHolder\x12Q\n" +
 	"\vdisk_faults\x18< \x03(\v20.bitlark.ingest.DescribeResponse.DiskFaultsEntryR\n" +
 	"diskFaults\x120\n" +
-	"\x14has_unresolved_range\x18= \x01(\bR\x12hasUnresolvedRange\x1a=\n" +
+	"\x14has_unresolved_range\x18= \x01(\bR\x12hasUnresolvedRange\x12\x1d\n" +
+	"\n" +
+	"is_trusted\x18F \x01(\bR\tisTrusted\x12,\n" +
+	"\x12is_closing_segment\x18G \x01(\bR\x10isClosingSegment\x12\x17\n" +
+	"\ais_live\x18H \x01(\bR\x06isLive\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\xb1\x01\n" +

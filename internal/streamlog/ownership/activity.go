@@ -226,13 +226,24 @@ func (b *broadcastActivity) observeUpload(request *Request) {
 	}
 }
 
-// getBusyTime returns how long an upload protects the current broadcast from a competitor.
+// getBusyTime returns how long an upload protects the current broadcast from a competitor. The rendition with the
+// longest uploads decides. One that has a gap, or has not begun, says nothing about them.
 func (b *broadcastActivity) getBusyTime() time.Duration {
 	s := b.stream
-	if tail := s.tail.GetRenditionTail(0); tail.BroadcastID == s.record.BroadcastID && tail.PartCount == 0 && !tail.IsGap {
-		return 2 * tail.Duration
+	var durations []time.Duration
+	for renditionIndex := range max(s.tail.Renditions.GetCount(), 1) {
+		switch tail := s.tail.GetRenditionTail(renditionIndex); {
+		case tail.BroadcastID != s.record.BroadcastID || tail.IsGap:
+		case tail.PartCount == 0:
+			durations = append(durations, tail.Duration)
+		default:
+			durations = append(durations, DefaultDuration)
+		}
 	}
-	return 2 * DefaultDuration
+	if len(durations) == 0 {
+		return 2 * DefaultDuration
+	}
+	return 2 * slices.Max(durations)
 }
 
 // observeAppend is observeUpload on a backup. sentAt is a lower bound of the owner's send time.

@@ -111,6 +111,10 @@ func (d *failureDetector) isCurrent() bool {
 	return d.stream.isOpen() && d.stream.node.now.Sub(d.confirmedAt) <= confirmationLifetime
 }
 
+// mayDenyFinally reports whether the holder may give an answer that makes a client give up. The partner's confirmation
+// excludes only a sealed takeover: both holders may be partitioned together, and replaced by a forced failover.
+func (d *failureDetector) mayDenyFinally() bool { return d.isCurrent() && d.isTrusted() }
+
 // getCurrentAt returns the last time at which the known record was provably current.
 func (d *failureDetector) getCurrentAt() time.Time {
 	return timing.GetLater(d.provedAt, d.stream.access.verifiedAt)

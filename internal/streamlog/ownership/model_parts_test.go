@@ -165,7 +165,7 @@ func (m *partsModel) findViolation() string {
 			newestWhole = e.Number
 		}
 	}
-	if number, isKnown := findNewestWholeNumber(m.record, m.tail, 0); isKnown && number != newestWhole {
+	if number, isKnown := findNewestWholeNumber(m.record, m.tail, 0, nil); isKnown && number != newestWhole {
 		return "a proof names another segment than the newest"
 	}
 	for number, isClosed := range closedNumbers {

@@ -53,6 +53,12 @@ func (m *partsModel) findRenditionViolation() string {
 			return "an entry is empty, or a position or a number decreases"
 		}
 	}
+	repaired := make(map[uint64]*entry)
+	for _, e := range m.exposed {
+		if !m.isLost(e) {
+			repaired[e.GetPosition()] = &entry{EntryHeader: e}
+		}
+	}
 	for index, name := range []string{"x", "y"} {
 		var previous metadata.Section
 		var newestWhole uint64
@@ -68,8 +74,10 @@ func (m *partsModel) findRenditionViolation() string {
 				newestWhole = section.Number
 			}
 		}
-		if number, isKnown := findNewestWholeNumber(m.record, m.tail, index); isKnown && number != newestWhole {
-			return "a proof names another segment than the newest"
+		for _, stored := range []map[uint64]*entry{nil, repaired} {
+			if number, isKnown := findNewestWholeNumber(m.record, m.tail, index, stored); isKnown && number != newestWhole {
+				return "a proof names another segment than the newest"
+			}
 		}
 		if violation := m.findUnclosedViolation(s, name); violation != "" {
 			return violation

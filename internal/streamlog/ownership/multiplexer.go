@@ -178,11 +178,24 @@ func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLos
 			},
 		}}
 		continuePeakBitrate(&section, previous)
+		isLossUnmarked := hasLostContent || previous.IsClosedShort()
+		section.HasExtraDiscontinuity = !pending.Discontinuity && (isLossUnmarked || m.lacksDiscontinuity(previous))
+		section.ExtraDiscontinuityCount = previous.ExtraDiscontinuityCount
+		if section.HasExtraDiscontinuity {
+			section.ExtraDiscontinuityCount++
+		}
 	}
 	section.Epoch = m.stream.record.Epoch
 	section.PositionOffset = m.position - section.Number
 	section.BodyOffset = m.bodySize
 	return section
+}
+
+// lacksDiscontinuity reports whether the playlist of another rendition has had more discontinuities than that which ends with tail.
+func (m *multiplexer) lacksDiscontinuity(tail metadata.Section) bool {
+	return slices.ContainsFunc(m.header.Multiplex.Tails, func(other metadata.Section) bool {
+		return other.ExtraDiscontinuityCount > tail.ExtraDiscontinuityCount
+	})
 }
 
 // closeRenditions calls closeRendition for each undecided rendition that has a pending number and that isSelected accepts.

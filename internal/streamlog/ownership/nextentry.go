@@ -54,6 +54,7 @@ func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) 
 	section.Timeline = a.beginTimeline(previous.Info, section.Info, upload.Duration)
 	continuePeakBitrate(&section, previous.Section)
 	section.DiscontinuityCount = countDiscontinuities(previous.Info, section.Info)
+	section.ExtraDiscontinuityCount = previous.GetRenditionTail(0).ExtraDiscontinuityCount
 	return section
 }
 

@@ -120,8 +120,9 @@ func (q *requestQueue) findFirstReady() int {
 // explainMissingPredecessor returns the answer to an expired request if nothing but its predecessor has delayed it, or nil.
 func (q *requestQueue) explainMissingPredecessor(request *queuedRequest) *api.Problem {
 	s := q.stream
-	isCurrent := s.detector.isCurrent() || (s.isUnassigned() && s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime)
-	if !q.awaitsPredecessor(&request.Request) || !isCurrent || s.appender.pending != nil || s.coordinator.transition != nil {
+	isCurrent := s.detector.mayDenyFinally() || (s.isUnassigned() && s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime)
+	isSaving := s.appender.pending.hasSection(request.Rendition)
+	if !q.awaitsPredecessor(&request.Request) || !isCurrent || isSaving || s.coordinator.transition != nil {
 		return nil
 	}
 	next := s.getNextUploadID(&request.Request)

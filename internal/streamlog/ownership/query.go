@@ -59,7 +59,7 @@ func (n *Node) LookUpTarget(now time.Time, name string, target Target) *logpb.Re
 		response = newStoredResponse(now, stored)
 	case s.role == roleNone:
 	case isAbsent(s.record, target) || s.isAbandoned(target) || s.isAfterLastPart(target, entries.getNewest()) ||
-		(s.hasExpired(target, entries.getNewest()) && s.detector.isCurrent()):
+		(s.hasExpired(target, entries.getNewest()) && s.detector.mayDenyFinally()):
 		response.Status = logpb.ReadStatus_READ_STATUS_EXPIRED
 	case s.isAboveTail(target) && s.isOpen() && s.detector.isTrusted():
 		response.Status = logpb.ReadStatus_READ_STATUS_ABOVE_TAIL
@@ -133,6 +133,8 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool, sel
 	response := &logpb.DescribeResponse{Route: logpb.EncodeRoute(s.record), Current: s.detector.isCurrent(), IsHolder: s.role != roleNone}
 	if s.role != roleNone {
 		response.MissingCount = int64(len(s.repair.listMissing()))
+		response.IsTrusted, response.IsLive = s.isOpen() && s.detector.isTrusted(), s.getLocation().Live
+		response.IsClosingSegment = s.role == roleOwner && s.appender.pending.closesSegment(selector)
 		_, response.HasUnresolvedRange = s.recoverer.findUnresolvedRange(func(metadata.EpochRange) bool { return true })
 	}
 	if !listSegments {
@@ -156,6 +158,20 @@ func (n *Node) DescribeStream(now time.Time, name string, listSegments bool, sel
 	}
 	response.StoredRanges = newPositionRanges(positions)
 	return response
+}
+
+// closesSegment reports whether u, which may be nil, closes a number in the rendition that selector resolves to.
+func (u *unsavedEntry) closesSegment(selector string) bool {
+	if u == nil {
+		return false
+	}
+	section := u.SelectRenditionTail(selector)
+	return section.GetPosition() == u.GetPosition() && section.Open == nil
+}
+
+// hasSection reports whether u, which may be nil, has a section of the rendition with name.
+func (u *unsavedEntry) hasSection(name string) bool {
+	return u != nil && u.SelectRenditionTail(name).GetPosition() == u.GetPosition()
 }
 
 // GetRecord returns the newest record of a stream that this server knows, or the zero record.

@@ -133,7 +133,7 @@ func (w *window) enterEpoch(previous metadata.StreamRecord) {
 		}
 	}
 	// The first proof after a forced failover may cause the first delivery of the newest segment.
-	if number, isKnown := findNewestWholeNumber(record, record.Tail, 0); isKnown && mayHaveNewerSegment(previous, number) {
+	if number, isKnown := findNewestWholeNumber(record, record.Tail, 0, nil); isKnown && mayHaveNewerSegment(previous, number) {
 		w.postponeExpiry(w.findStartPosition(number), now.Add(Retention))
 	}
 }
