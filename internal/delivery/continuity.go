@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"bitlark.example/bitlark/internal/replica"
@@ -17,11 +19,47 @@ func findMissingNumber(snapshot *replica.Snapshot) uint64 {
 	return 0
 }
 
+// addLastContent returns snapshot with the newest segment that has content, if the viewer lacks that and only gaps follow it.
+// A replica starts with the newest number, and keeps no segment for long. isKnown is false if no server has answered in time.
+func (p *poll) addLastContent(ctx context.Context, snapshot *replica.Snapshot) (extended *replica.Snapshot, isKnown bool) {
+	last := snapshot.GetNewest()
+	if last == nil || !last.IsGap || last.GetPreviousContentNumber() <= p.after || p.awaitsNewSegment(snapshot) {
+		return snapshot, true
+	}
+	ctx, cancel := context.WithDeadline(ctx, p.getFetchDeadline())
+	defer cancel()
+	for last.IsGap {
+		if last.GetPreviousContentNumber() <= p.after {
+			return snapshot, true
+		}
+		var err error
+		if last, err = p.FetchSegment(ctx, last.GetPreviousContentNumber()); err != nil {
+			return snapshot, errors.Is(err, segment.ErrExpired)
+		}
+	}
+	index := slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number >= last.Number })
+	if snapshot.Segments[index].Number == last.Number {
+		return snapshot, true
+	}
+	extended = new(*snapshot)
+	extended.Segments = slices.Insert(slices.Clone(snapshot.Segments), index, last)
+	return extended, true
+}
+
+// awaitsNewSegment reports whether no segment of snapshot is recent enough for the viewer's first body. That is so while the
+// newest number is a gap, or belongs to an earlier broadcast. A viewer that has had a segment still gets the end of a broadcast.
+func (p *poll) awaitsNewSegment(snapshot *replica.Snapshot) bool {
+	if p.after > 0 && (snapshot.Ended || snapshot.IsStarting) {
+		return false
+	}
+	return p.isFirst && (snapshot.IsStarting || findMissingNumber(snapshot) != 0)
+}
+
 // skipGaps returns snapshot without its gaps, and after raised over those that directly follow it. A marker then covers them.
-// While the newest number is a gap, no segment is recent enough for a first body.
-func skipGaps(snapshot *replica.Snapshot, after uint64, isFirst bool) (*replica.Snapshot, uint64) {
+// With skipsAll, the result has no segment.
+func skipGaps(snapshot *replica.Snapshot, after uint64, skipsAll bool) (*replica.Snapshot, uint64) {
 	isGap := func(retained *segment.Segment) bool { return retained.IsGap }
-	if !slices.ContainsFunc(snapshot.Segments, isGap) {
+	if !skipsAll && !slices.ContainsFunc(snapshot.Segments, isGap) {
 		return snapshot, after
 	}
 	for _, retained := range snapshot.Segments {
@@ -31,7 +69,7 @@ func skipGaps(snapshot *replica.Snapshot, after uint64, isFirst bool) (*replica.
 	}
 	filtered := *snapshot
 	filtered.Segments = slices.DeleteFunc(slices.Clone(snapshot.Segments), isGap)
-	if isFirst && snapshot.GetNewest().IsGap {
+	if skipsAll {
 		filtered.Segments = nil
 	}
 	return &filtered, after
@@ -41,7 +79,7 @@ func skipGaps(snapshot *replica.Snapshot, after uint64, isFirst bool) (*replica.
 // the loss at the end of a short segment only in that rendition. A slot that has not sent the last segment assumes a loss.
 func (p *poll) isDiscontinuous(next *segment.Info) bool {
 	hasSwitched := p.after > 0 && p.afterRendition != "" && p.afterRendition != next.GetRenditionName()
-	return next.Discontinuity || next.FollowsGap ||
+	return next.IsDiscontinuous() ||
 		hasSwitched && (p.progress.shortNumber >= p.after || p.progress.firstNumber == 0 || p.progress.firstNumber > p.after)
 }
 

@@ -73,8 +73,17 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (deci
 			return decision{}, err
 		}
 		if !hasRendition(p.audience.replica, p.getSelector()) {
-			// A new broadcast has other renditions. The next request moves the slot.
-			return decision{action: actionNoContent}, nil
+			if p.isResume() || time.Since(p.receivedAt) > timeouts.PathAllowance { // The next request has the time for another replica.
+				return decision{action: actionNoContent}, nil
+			}
+			if err := p.followBroadcast(ctx); err != nil {
+				return decision{}, err
+			}
+			continue
+		}
+		var isKnown bool
+		if proven.Snapshot, isKnown = p.addLastContent(ctx, proven.Snapshot); !isKnown && proven.Ended {
+			return decision{}, causeStale
 		}
 		state := p.describeState(proven)
 		if decided, err := p.decideResponse(ctx, writer, &state); err != nil || decided.action != actionRetry {
@@ -86,7 +95,7 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (deci
 
 func (p *poll) describeState(proven provenSnapshot) (state pollState) {
 	p.missingNumber = findMissingNumber(proven.Snapshot)
-	proven.Snapshot, state.after = skipGaps(proven.Snapshot, max(p.after, p.minAfter), p.isFirst)
+	proven.Snapshot, state.after = skipGaps(proven.Snapshot, max(p.after, p.minAfter), p.awaitsNewSegment(proven.Snapshot))
 	state.proven, state.newest = proven, proven.GetNewest()
 	if state.newest != nil && (p.after > 0 || !proven.Ended) {
 		state.hasNext = state.newest.Number > state.after
@@ -106,6 +115,9 @@ func (p *poll) describeState(proven provenSnapshot) (state pollState) {
 func (p *poll) decideResponse(ctx context.Context, writer http.ResponseWriter, state *pollState) (decision, error) {
 	if state.mayStream && p.chooseParts(state.proven) {
 		return decision{action: actionStreamParts}, nil
+	}
+	if action, isDecided := p.waitForOvertakenSegment(ctx, state); isDecided {
+		return decision{action: action}, nil
 	}
 	p.body = nil
 	state.grant = p.describeGrant(state)

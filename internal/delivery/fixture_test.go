@@ -52,11 +52,15 @@ type fixture struct {
 	ladderSegments []*segment.Segment
 	routeTarget    cluster.NodeID
 	routes         []placement.RouteRequest
+	// ladderLocation, unless nil, is the directory's answer about the stream "ladder".
+	ladderLocation atomic.Pointer[cluster.StreamLocation]
 	// isDirectoryDown makes LocateStream fail.
 	isDirectoryDown atomic.Bool
 	// isWindowSilent makes ReadSegment block, and isRouterSilent RouteViewer.
 	isWindowSilent, isRouterSilent atomic.Bool
 	isIsolated                     atomic.Bool
+	// windowDelay is the time.Duration of ReadSegment.
+	windowDelay atomic.Int64
 	// contact is a placement.Contact.
 	contact atomic.Uint32
 	// isServerACutOff drops all messages between a and other servers.
@@ -133,9 +137,12 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 	return f
 }
 
-func (f *fixture) LocateStream(context.Context, cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
+func (f *fixture) LocateStream(_ context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
 	if f.isDirectoryDown.Load() {
 		return cluster.StreamLocation{}, nil, errors.New("no directory node answers")
+	}
+	if name, _ := cluster.SplitReplicaKey(key); name == "ladder" && f.ladderLocation.Load() != nil {
+		return *f.ladderLocation.Load(), nil, nil
 	}
 	return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 }
@@ -145,12 +152,16 @@ func (f *fixture) ReadSegment(ctx context.Context, key cluster.ReplicaKey, numbe
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	timing.SleepFor(ctx, time.Duration(f.windowDelay.Load()))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, saved := range f.ladderSegments {
 		if name, selector := cluster.SplitReplicaKey(key); name == "ladder" && saved.Number == number && saved.IsSelectedBy(selector) {
 			return saved, nil
 		}
+	}
+	if f.streams[string(key)] == nil {
+		return nil, segment.ErrExpired
 	}
 	return f.streams[string(key)].segments[number-1], nil
 }

@@ -36,8 +36,8 @@ type poll struct {
 	deferredUntil     time.Time
 	// skipsHold is true if the client needs to know at once that this server runs.
 	skipsHold bool
-	// hasFetched is true once findSuccessor has asked another server.
-	hasFetched bool
+	// hasFetched is true once findSuccessor has asked another server, and hasAwaitedSuccessor once waitForOvertakenSegment has.
+	hasFetched, hasAwaitedSuccessor bool
 	// body is the chosen segment. It and choice outlast the decision, because the kernel measures the transfer later.
 	body   *segment.Segment
 	choice selection.Choice
@@ -235,6 +235,9 @@ func (p *poll) sendBody(ctx context.Context, writer http.ResponseWriter, decided
 // commitResponse directly precedes the headers, so a request that is cancelled in the egress queue
 // leaves no slot here, and takes none from another server. sent is nil for a 204.
 func (p *poll) commitResponse(header http.Header, sent *segment.Info) {
+	if sent != nil {
+		p.claims.BodyRendition = encodeBodyRendition(sent)
+	}
 	next := p.SessionRequest
 	next.Rendition = p.getSelector()
 	next.Token, next.Hops = p.SignToken(), 0

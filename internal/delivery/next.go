@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // hasFirstPriority is also true on a new slot. Its viewer has lost time, and its link may be unable to make up for a wait.
@@ -85,23 +87,77 @@ func findOldestAbove(snapshot *replica.Snapshot, after uint64) *segment.Segment 
 	return snapshot.Segments[slices.IndexFunc(snapshot.Segments, func(retained *segment.Segment) bool { return retained.Number > after })]
 }
 
+// getFetchDeadline returns until when the response can wait for a segment from another server.
+func (p *poll) getFetchDeadline() time.Time {
+	if p.isResume() || p.skipsHold {
+		return time.Now().Add(timeouts.PathAllowance)
+	}
+	return p.getHeaderDeadline()
+}
+
+// mayFollowFreshSegment reports whether the predecessor of later may still reach a viewer by its deadline.
+func mayFollowFreshSegment(later *segment.Segment) bool {
+	return time.Since(later.SavedAt)+later.Duration <= timeouts.BodyDeadline
+}
+
+// waitForOvertakenSegment fetches the next segment of a viewer that this server has served up to it, if a later one has just
+// arrived first, as after a takeover inside a segment in parts. It returns actionRetry once that fetch has ended, and
+// actionNoContent if the response is due before. Otherwise isDecided is false.
+func (p *poll) waitForOvertakenSegment(ctx context.Context, state *pollState) (action responseAction, isDecided bool) {
+	isServed := p.progress.history.GetHighestNumber() == p.after || p.progress.streamedUntil.number == p.after+1
+	if !state.hasNext || !isServed || p.isFirst || p.hasAwaitedSuccessor {
+		return 0, false
+	}
+	oldest := findOldestAbove(state.proven.Snapshot, state.after)
+	skipAt := oldest.SavedAt.Add(timeouts.SegmentDuration)
+	if oldest.PartCount == 0 || oldest.GetPreviousContentNumber() != state.after+1 || time.Until(skipAt) <= 0 {
+		return 0, false
+	}
+	p.hasAwaitedSuccessor = true
+	ctx, cancel := context.WithDeadline(ctx, timing.GetEarlier(p.getFetchDeadline(), skipAt))
+	defer cancel()
+	_, _ = p.audience.replica.FetchSegment(ctx, state.after+1) // The next snapshot has it, or a marker covers it.
+	if p.hasFetched = ctx.Err() != nil; p.hasFetched && time.Until(skipAt) > 0 {
+		return actionNoContent, true
+	}
+	return actionRetry, true
+}
+
 // findSuccessor returns the first saved segment above after, or nil. A replica starts with the newest segment, so a viewer
 // that has just arrived may need an older one from another server.
 func (p *poll) findSuccessor(ctx context.Context, snapshot *replica.Snapshot, after uint64) *segment.Segment {
 	oldest := findOldestAbove(snapshot, after)
-	if oldest.PreviousNumber <= after {
+	if oldest.GetPreviousContentNumber() <= after {
 		return oldest
 	}
 	isRepeat := after < p.progress.history.GetHighestNumber()
-	if p.hasFetched || isRepeat || time.Since(oldest.SavedAt)+oldest.Duration > timeouts.BodyDeadline {
+	if p.hasFetched || isRepeat || !mayFollowFreshSegment(oldest) {
 		return nil
 	}
 	p.hasFetched = true
 	ctx, cancel := context.WithTimeout(ctx, timeouts.PathAllowance)
 	defer cancel()
-	successor, _ := p.FetchSegment(ctx, after+1) // After an error, a marker covers the segment.
-	if successor != nil && successor.IsGap {
-		return oldest
+	successor, err := p.FetchSegment(ctx, after+1)
+	switch {
+	case err == nil && !successor.IsGap:
+		return successor
+	case err == nil || errors.Is(err, segment.ErrExpired):
+		return p.findFirstFreshSegment(ctx, oldest, after+1)
 	}
-	return successor
+	return nil // A marker covers the segment.
+}
+
+// findFirstFreshSegment returns the oldest segment with content from oldest down to above after that may still be in time.
+// Any number of gaps may follow after, so it searches backwards.
+func (p *poll) findFirstFreshSegment(ctx context.Context, oldest *segment.Segment, after uint64) *segment.Segment {
+	for later := oldest; later.GetPreviousContentNumber() > after && mayFollowFreshSegment(later); {
+		var err error
+		if later, err = p.FetchSegment(ctx, later.GetPreviousContentNumber()); err != nil {
+			break
+		}
+		if !later.IsGap && time.Since(later.SavedAt) < timeouts.OwedAge {
+			oldest = later
+		}
+	}
+	return oldest
 }

@@ -58,6 +58,13 @@ func (p *poll) mayStream(proven provenSnapshot, switchAt time.Time) bool {
 
 // chooseParts reports whether the response is a streamed one, and then claims its segment. It requires mayStream.
 func (p *poll) chooseParts(proven provenSnapshot) bool {
+	if whole := findSegment(proven.Snapshot, p.after+1); whole != nil {
+		p.parts.offset = p.getOffset(&whole.Info)
+	} else if proven.Open != nil && proven.Open.GetNumber() == p.after+1 {
+		p.parts.offset = p.getOffset(&proven.Open.Info)
+	} else {
+		return false
+	}
 	start, availableBytes := bytePosition{p.after + 1, p.parts.offset}, 0
 	if whole := findSegment(proven.Snapshot, start.number); whole != nil {
 		// Without an offset, or near its deadline, the segment is an ordinary body.
@@ -66,7 +73,7 @@ func (p *poll) chooseParts(proven provenSnapshot) bool {
 			time.Since(whole.SavedAt)+p.progress.estimate.PredictTransferTime(availableBytes) > timeouts.OwedAge-timeouts.PathAllowance {
 			return false
 		}
-	} else if proven.Ended || proven.Open.GetNumber() != start.number || proven.Open.Size <= start.offset {
+	} else if proven.Ended || proven.Open.Size <= start.offset {
 		return false
 	} else if part, _ := proven.Open.FindBytes(start.offset); len(part) > p.getMaxLiveBytes() {
 		return false
@@ -132,6 +139,9 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 			return p.endEarly(writer)
 		}
 		whole, open := findSegment(snapshot, body.number), snapshot.Open
+		if whole == nil && body.hasBegun {
+			whole = p.fetchOvertakenSegment(ctx, snapshot)
+		}
 		endAt := p.computeStreamingEnd(currentAt)
 		var info segment.Info
 		var pending []byte
@@ -179,6 +189,22 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 			return wait
 		}
 	}
+}
+
+// fetchOvertakenSegment returns the streamed segment, which snapshot lacks, if a later one shows that it is whole. Otherwise it returns nil.
+func (p *poll) fetchOvertakenSegment(ctx context.Context, snapshot *replica.Snapshot) *segment.Segment {
+	number := p.streamed.number
+	if newest := snapshot.GetNewest(); newest == nil || newest.Number <= number || findOldestAbove(snapshot, number).PreviousNumber < number {
+		return nil
+	}
+	deadline := time.Now().Add(timeouts.HoldTime)
+	if p.parts.mayEndEarly {
+		deadline = p.streamed.writtenAt.Add(timeouts.PartHoldTime)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	whole, _ := p.audience.replica.FetchRendition(ctx, p.getSelector(), number) // After an error, the response ends early.
+	return whole
 }
 
 // computeStreamingEnd returns when the response ends unless its segment is whole.

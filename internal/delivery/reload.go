@@ -16,6 +16,17 @@ import (
 // MaxReloadLead is the most that an awaited media sequence number may exceed the newest one (draft-pantos-hls-rfc8216bis, 6.2.5.2).
 const MaxReloadLead = 2
 
+// maxRenditionLag is the most numbers by which a rendition can follow another before it gets gaps.
+const maxRenditionLag = 32
+
+// GetMaxReloadLead returns MaxReloadLead, and more with renditions: a player can have its number from the report of one that leads.
+func GetMaxReloadLead(snapshot *replica.Snapshot) uint64 {
+	if snapshot.Location.Renditions.GetCount() > 1 {
+		return MaxReloadLead + maxRenditionLag
+	}
+	return MaxReloadLead
+}
+
 // ReloadHandler answers a playlist request. isOutdated is true if the viewer has left, switched or moved
 // during its wait. The request must then not take the slot back.
 type ReloadHandler func(writer http.ResponseWriter, isOutdated bool)
@@ -87,7 +98,7 @@ func (r *blockedReload) ContinueRequest(ctx context.Context, writer http.Respons
 	isOutdated := ctx.Err() != nil
 	isDone := isOutdated || newest == nil || snapshot.IsFinal || time.Until(wait.Deadline) <= 0 ||
 		!hasRendition(source, r.awaited.Rendition) ||
-		r.awaited.IsListed(snapshot) || r.awaited.MediaSequence > newest.GetMediaSequence()+MaxReloadLead
+		r.awaited.IsListed(snapshot) || r.awaited.MediaSequence > newest.GetMediaSequence()+GetMaxReloadLead(snapshot)
 	r.slot.applyUpdate(func(blocked *slot) {
 		isOutdated = isOutdated || blocked.isRemoved
 		blocked.grantedBytes = max(blocked.grantedBytes, grantedBytes)

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // hasRendition reports whether source has the rendition that selector resolves to. It allocates nothing.
@@ -41,6 +44,15 @@ func (s *Session) checkRenditionKnown(snapshot *replica.Snapshot) error {
 		return nil
 	}
 	return api.NewUnknownRenditionProblem(http.StatusNotFound, s.Rendition, snapshot.Location.Renditions)
+}
+
+// followBroadcast moves the slot after the request has found that a new broadcast has other renditions.
+func (s *Session) followBroadcast(ctx context.Context) error {
+	s.servedRendition, s.requiredNumber, s.grantedBytes = "", 0, 0
+	if err := s.followRendition(ctx); err != nil || hasRendition(s.audience.replica, s.getSelector()) {
+		return err
+	}
+	return causeStale
 }
 
 // followRendition moves the attached slot to the requested rendition. If the rise to that does not fit, a request of
@@ -83,7 +95,9 @@ func (s *Session) selectRendition(ctx context.Context, snapshot *replica.Snapsho
 	if selector == "" {
 		return snapshot, nil
 	}
-	selected, err := s.audience.replica.SelectRendition(ctx, selector, snapshot, s.getHoldDeadline())
+	// Another reader may have added a segment at the end of the hold.
+	deadline := timing.GetLater(s.getHoldDeadline(), time.Now().Add(timeouts.PathAllowance/2))
+	selected, err := s.audience.replica.SelectRendition(ctx, selector, snapshot, deadline)
 	if err != nil {
 		return nil, causeStale
 	}

@@ -18,6 +18,8 @@ const (
 type segmentCache struct {
 	segments []retainedSegment // Ascending by number.
 	open     *OpenSegment
+	// early has the parts of a later segment that has overtaken the end of open. It follows open once that is whole.
+	early *OpenSegment
 	// proof is the best proof whose segment has arrived, and pendingProofs wait for theirs. Their times are hub times.
 	proof         segment.Proof
 	pendingProofs []segment.Proof
@@ -58,9 +60,20 @@ func (c *segmentCache) holdsLastSegment() bool {
 
 // discardParts forgets an open segment up to lastNumber.
 func (c *segmentCache) discardParts(lastNumber uint64) {
-	if c.open.GetNumber() <= lastNumber {
-		c.open = nil
+	if c.early.GetNumber() <= lastNumber {
+		c.early = nil
 	}
+	if c.open.GetNumber() <= lastNumber {
+		c.open, c.early = c.early, nil
+	}
+}
+
+// getParts returns the leading parts of the segment number that the cache holds.
+func (c *segmentCache) getParts(number uint64) []*segment.Part {
+	if number == c.early.GetNumber() {
+		return c.early.getParts(number)
+	}
+	return c.open.getParts(number)
 }
 
 func (c *segmentCache) isEmpty() bool { return len(c.segments) == 0 }
@@ -86,6 +99,7 @@ func (c *segmentCache) insertSegment(added *segment.Segment, now time.Time) (isI
 	isNewest = index == len(c.segments)
 	expiresAt := timing.GetLater(added.SavedAt.Add(retentionDuration), now.Add(minRetentionDuration))
 	c.segments = slices.Insert(c.segments, index, retainedSegment{added, expiresAt})
+	c.countPrecedingGaps()
 	c.expireSegments(now)
 	if isNewest {
 		c.discardParts(added.Number)
@@ -93,19 +107,42 @@ func (c *segmentCache) insertSegment(added *segment.Segment, now time.Time) (isI
 	return true, isNewest
 }
 
-// insertPart reports whether added extends the open segment or begins a later one. It ignores any other part.
+// countPrecedingGaps raises each PrecedingGapCount by the retained gaps, so that the knowledge of a gap outlasts it.
+func (c *segmentCache) countPrecedingGaps() {
+	for index := range c.segments {
+		later := &c.segments[index]
+		previousIndex, found := c.findSegment(later.GetPreviousContentNumber())
+		if !found {
+			continue
+		}
+		if previous := c.segments[previousIndex]; previous.IsGap && previous.RenditionRef == later.RenditionRef {
+			counted := *later.Segment
+			counted.PrecedingGapCount = later.PreviousNumber - previous.GetPreviousContentNumber()
+			later.Segment = &counted
+		}
+	}
+}
+
+// insertPart reports whether added extends c.open or c.early, or begins a later segment. It ignores any other part. A segment
+// replaces c.open only if it shows that c.open is abandoned.
 func (c *segmentCache) insertPart(added *segment.Part) bool {
-	number := added.Segment.Number
-	held := c.open.getParts(number)
-	if number <= c.getNewestNumber() || number < c.open.GetNumber() || added.Index != len(held) {
+	number, target := added.Segment.Number, &c.open
+	if c.open != nil && added.Segment.PreviousNumber >= c.open.GetNumber() {
+		target = &c.early
+	}
+	held := (*target).getParts(number)
+	if number <= c.getNewestNumber() || number < (*target).GetNumber() || added.Index != len(held) {
 		return false
 	}
 	// Earlier snapshots have shorter slices, so the append changes none of them.
 	extended := &OpenSegment{Info: added.Segment, Parts: append(held, added), Size: len(added.Body)}
 	if len(held) > 0 {
-		extended.Size += c.open.Size
+		extended.Size += (*target).Size
 	}
-	c.open = extended
+	*target = extended
+	if c.early.GetNumber() <= c.open.GetNumber() {
+		c.early = nil
+	}
 	return true
 }
 
@@ -138,21 +175,26 @@ func (c *segmentCache) releasePendingProofs(number uint64, apply func(segment.Pr
 	})
 }
 
-// mergeProof combines proof with c.proof, and reports whether that changed. The number never
-// decreases, and an end lasts until a higher number exists.
+// mergeProof combines proof with c.proof, and reports whether that changed. The number never decreases. Whether a broadcast runs is
+// a fact of the stream, which can change while the rendition saves nothing, so at one number the later proof decides it.
 func (c *segmentCache) mergeProof(proof segment.Proof) bool {
 	merged := c.proof
-	merged.ValidAt = timing.GetLater(merged.ValidAt, proof.ValidAt)
-	if proof.NewestNumber > merged.NewestNumber {
-		merged.NewestNumber = proof.NewestNumber
-		merged.Ended = proof.Ended
-		merged.IsFinal = proof.IsFinal
-	} else if proof.NewestNumber == merged.NewestNumber && proof.Ended {
-		merged.Ended, merged.IsFinal = true, merged.IsFinal || proof.IsFinal
+	isLater := proof.ValidAt.After(merged.ValidAt) || proof.ValidAt.Equal(merged.ValidAt) && (proof.Ended || proof.IsStarting)
+	// A new broadcast may continue another rendition for this replica's selector, and so have a lower number.
+	if proof.NewestNumber > merged.NewestNumber || isLater && (proof.NewestNumber == merged.NewestNumber || proof.IsStarting && merged.Ended) {
+		merged.IsFinal = proof.IsFinal || proof.Ended && merged.IsFinal && proof.NewestNumber == merged.NewestNumber
+		merged.Ended, merged.IsStarting, merged.IsExpired = proof.Ended, proof.IsStarting, proof.IsExpired
 	}
+	merged.NewestNumber, merged.Epoch = max(merged.NewestNumber, proof.NewestNumber), max(merged.Epoch, proof.Epoch)
+	merged.ValidAt = timing.GetLater(merged.ValidAt, proof.ValidAt)
 	isChanged := merged != c.proof
 	c.proof = merged
 	return isChanged
+}
+
+// isStarting reports whether a broadcast runs, and the cache has no segment of it.
+func (c *segmentCache) isStarting() bool {
+	return c.proof.IsStarting && c.getNewestNumber() <= c.proof.NewestNumber
 }
 
 // getNewestValidAt includes the proofs whose segments are still in transit.

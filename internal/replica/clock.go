@@ -58,7 +58,9 @@ func (c clock) backdateSegment(saved *segment.Segment) *segment.Segment {
 	if savedAt.Equal(saved.SavedAt) {
 		return saved
 	}
-	return &segment.Segment{Info: saved.Info, SavedAt: savedAt, Body: saved.Body, Parts: saved.Parts}
+	backdated := *saved
+	backdated.SavedAt = savedAt
+	return &backdated
 }
 
 // clockAnchor relates the clock of a peer to the local one: the peer's clock showed at least

@@ -33,7 +33,7 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof) {
 	r, now := h.lockOrigin(location, proof.RenditionRef)
 	defer r.mu.Unlock()
-	proof.ValidAt = h.clock.convertToHubTime(proof.ValidAt)
+	proof.ValidAt, proof.Epoch = h.clock.convertToHubTime(proof.ValidAt), location.Epoch
 	r.addProof(proof, now)
 	r.recordAnswer(h.clock.convertToLocalTime(proof.ValidAt), proof.NewestNumber)
 }

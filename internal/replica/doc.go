@@ -19,7 +19,7 @@
 //
 //  1. A number has one content, so a replica accepts an intact segment or part from any server.
 //  2. A proof stays true, whichever server or epoch it came from. A replica exposes and forwards one only with its
-//     segment.
+//     segment, unless that has left the window.
 //  3. A time that is converted to another server's clock is never later than the true time.
 //  4. A location never moves to an older epoch.
 //  5. A replica leaves a source whose chain includes this server, or is longer than maxDepth.
@@ -43,7 +43,7 @@
 // # Renditions
 //
 // Each rendition has its own replicas, subscriptions and proofs. Takedowns, leases and Hub.WithdrawOrigin concern all
-// renditions of a stream. A gap travels as an empty segment. The origins send every rendition's measured peak and
+// renditions of a stream. A gap travels as an empty segment, and each segment says how many gaps precede it. The origins send every rendition's measured peak and
 // format with the default one's status, so an HLS entry copies only that. A replica whose rendition a new broadcast
 // lacks gives its viewers to the default one.
 //
@@ -72,7 +72,7 @@
 //
 // Proofs, fetches and timeouts concern whole segments. A new holder asks the other origin for the parts that it has
 // missed. Any other replica that misses a part passes on no more of that segment until it is whole. A higher number
-// replaces an abandoned segment.
+// replaces an abandoned segment, and otherwise waits for the end of the open one.
 //
 // # Gateways
 //
@@ -172,7 +172,7 @@
 // # End of a broadcast
 //
 // The last proof of a broadcast says that it has ended. A replica reports the end once it holds the last segment, until
-// a higher number exists. A viewer who joins an ended replica triggers a directory lookup, because a new broadcast may
+// a later proof shows a broadcast, in any rendition. A viewer who joins an ended replica triggers a directory lookup, because a new broadcast may
 // have started on other servers. For the same reason 404, 410 and an ended playlist need a proof that is younger than
 // the request, so they take up to timeouts.ProofInterval plus the delay of the path. The origins keep sending proofs
 // until the window has expired, and after that a directory's confirmation that the stream is unknown is one.

@@ -31,6 +31,9 @@ func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 			NewestNumber: r.cache.proof.NewestNumber,
 			Ended:        r.cache.proof.Ended,
 			IsFinal:      r.cache.proof.IsFinal,
+			IsStarting:   r.cache.proof.IsStarting,
+			IsExpired:    r.cache.proof.IsExpired,
+			Epoch:        r.cache.proof.Epoch,
 			ValidAt:      anchor.convertTime(r.getProofTime()),
 		}
 	}
@@ -94,6 +97,9 @@ func (h *Hub) decodeStatus(
 			NewestNumber: proof.NewestNumber,
 			Ended:        proof.Ended,
 			IsFinal:      proof.IsFinal,
+			IsStarting:   proof.IsStarting,
+			IsExpired:    proof.IsExpired,
+			Epoch:        proof.Epoch,
 			ValidAt:      h.clock.decodeReading(proof.ValidAt, now),
 		}
 	}
@@ -128,6 +134,7 @@ func encodeSegment(key cluster.ReplicaKey, sent *segment.Segment, anchor clockAn
 		RenditionIndex:      uint32(sent.RenditionIndex),
 		IsGap:               sent.IsGap,
 		FollowsGap:          sent.FollowsGap,
+		PrecedingGapCount:   sent.PrecedingGapCount,
 		ReceiverClockId:     anchor.clockID,
 		SavedAt:             anchor.convertTime(sent.SavedAt),
 	}
@@ -137,6 +144,7 @@ func encodeSegment(key cluster.ReplicaKey, sent *segment.Segment, anchor clockAn
 func (h *Hub) decodeSegment(header *replicapb.Segment, body []byte, now time.Time) (*segment.Segment, bool) {
 	decoded := &segment.Segment{Info: decodeInfo(header), SavedAt: h.decodeSaveTime(header, now), Body: body}
 	decoded.Size, decoded.Checksum, decoded.PartCount = len(body), segment.Checksum(header.Checksum), len(header.Parts)
+	decoded.PrecedingGapCount = header.PrecedingGapCount
 	copy(decoded.Digest[:], header.Digest)
 	for _, part := range header.Parts {
 		decoded.Parts = append(decoded.Parts, decodePart(part))

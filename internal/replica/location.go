@@ -95,12 +95,17 @@ func (r *Replica) applyDirectoryAnswer(location cluster.StreamLocation, sources 
 // within its epoch, at the first upload, so a location of the same epoch may also supersede or restore the replica.
 func (r *Replica) learnLocation(location cluster.StreamLocation, now time.Time) {
 	changesKey := r.selector != "" && !r.isOrigin && location.SelectRendition(r.selector).Stream != r.location.Stream
-	if r.isStarted() && location.Epoch <= r.location.Epoch && !changesKey {
+	if r.isStarted() && (isNewerLocation(r.location, location) || !isNewerLocation(location, r.location) && !changesKey) {
 		return
 	}
 	if self := r.hub.options.Self; r.setLocation(location, now) && location.Owner != self && location.Backup != self {
 		r.leaveOrigin(now)
 	}
+}
+
+// isNewerLocation reports whether a follows b. Within an epoch, the first upload of an opened broadcast replaces the renditions.
+func isNewerLocation(a, b cluster.StreamLocation) bool {
+	return a.Epoch > b.Epoch || a.Epoch == b.Epoch && a.Live && !b.Live && a.Renditions != b.Renditions
 }
 
 // setLocation adopts location unless its epoch is older, and reports whether r has it now.
@@ -114,6 +119,9 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 		defer close(r.started)
 	} else if location == r.location {
 		return true
+	}
+	if r.isStarted() && r.isSuperseded() && location.GetReplicaKey() == r.key {
+		r.cache.proof = segment.Proof{} // It has had no source meanwhile, so readers wait for it as for a new replica.
 	}
 	r.location = location
 	r.subscribers.setBitrate(location.BitrateBps)

@@ -14,6 +14,7 @@ import (
 // whole segment follows without the parts that the subscriber has, so no byte crosses a link twice. A segment's last part
 // travels only in that message. Parts are an optimization: proofs, fetches and timeouts concern whole segments, so
 // a replica that misses a part still gets its segment. An abandoned segment stays open until a higher number replaces it.
+// After a takeover, parts can overtake the end of the previous segment. They are exposed once that is whole.
 
 // OpenSegment is an immutable prefix of a segment that is not whole on this server.
 type OpenSegment struct {
@@ -64,7 +65,7 @@ func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) 
 	defer r.mu.Unlock()
 	if !saved.IsLast {
 		r.addPart(saved)
-		if saved.Index > len(r.cache.open.getParts(saved.Segment.Number)) {
+		if saved.Index > len(r.cache.getParts(saved.Segment.Number)) {
 			r.fetchMissedParts()
 		}
 	}
@@ -72,9 +73,13 @@ func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) 
 
 // addPart accepts a part from any server, because a part has only one content.
 func (r *Replica) addPart(added *segment.Part) {
-	if !r.isTakenDown(added.Segment.Number) && r.cache.insertPart(added) {
+	switch {
+	case r.isTakenDown(added.Segment.Number) || !r.cache.insertPart(added):
+	case r.cache.open.GetNumber() == added.Segment.Number:
 		r.subscribers.forwardParts(r.cache.open)
 		r.publishSnapshot(false)
+	case r.isInUse(time.Now()): // A holder that has missed the first parts of a segment never publishes it whole.
+		_, _, _ = r.findOrFetchSegment(added.Segment.PreviousNumber)
 	}
 }
 
@@ -117,7 +122,7 @@ func (h *Hub) handlePart(from cluster.NodeID, header *replicapb.Segment, body []
 func (h *Hub) joinOmittedParts(header *replicapb.Segment, remainder []byte) (body []byte, isComplete bool) {
 	var held []*segment.Part
 	h.updateReplica(cluster.ReplicaKey(header.Stream), func(r *Replica) {
-		held = r.cache.open.getParts(header.Number)
+		held = r.cache.getParts(header.Number)
 		if len(held) < int(header.OmittedPartCount) && r.isStarted() {
 			_, _, _ = r.findOrFetchSegment(header.Number) // After a failure, the segment's proof replaces the source.
 		}

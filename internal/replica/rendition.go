@@ -15,6 +15,14 @@ import (
 
 func (r *Replica) isSuperseded() bool { return r.selector != "" && r.location.GetReplicaKey() != r.key }
 
+// adoptSupersedingLocation starts r if the replica of the default rendition shows that the broadcast lacks r's. A subscriber
+// with an outdated location then learns the new one, and not only that this server has no such replica.
+func (r *Replica) adoptSupersedingLocation(now time.Time) {
+	if newest := r.hub.findNewestLocation(r.stream, r.selector); newest.Stream != "" && newest.SelectRendition(r.selector).GetReplicaKey() != r.key {
+		r.setLocation(newest, now)
+	}
+}
+
 // GetKey returns the replica's key. It takes no lock.
 func (r *Replica) GetKey() cluster.ReplicaKey { return r.key }
 
@@ -25,29 +33,50 @@ func (h *Hub) ResolveKey(stream, selector string) cluster.ReplicaKey {
 	if selector == "" {
 		return key
 	}
-	var newest cluster.StreamLocation
-	for _, candidate := range [...]cluster.ReplicaKey{key, cluster.FormatReplicaKey(stream, "")} {
+	return cmp.Or(h.findNewestLocation(stream, selector).SelectRendition(selector).GetReplicaKey(), key)
+}
+
+// findNewestLocation returns the newer location of the two replicas that may serve selector, or the zero value.
+func (h *Hub) findNewestLocation(stream, selector string) (newest cluster.StreamLocation) {
+	for _, candidate := range [...]cluster.ReplicaKey{cluster.FormatReplicaKey(stream, selector), cluster.FormatReplicaKey(stream, "")} {
 		if value, found := h.replicas.Load(candidate); found {
-			if location := value.(*Replica).GetSnapshot().Location; location.Stream != "" && location.Epoch >= newest.Epoch {
+			if location := value.(*Replica).GetSnapshot().Location; location.Stream != "" && !isNewerLocation(newest, location) {
 				newest = location
 			}
 		}
 	}
-	return cmp.Or(newest.SelectRendition(selector).GetReplicaKey(), key)
+	return newest
 }
 
-// AcquireRendition is AcquireReplica for the rendition of stream that selector resolves to.
+// AcquireRendition is AcquireReplica for the rendition of stream that selector resolves to. The renditions are a fact of the stream,
+// so the replica gets the newest location that this server has, even if the directory is outdated or does not answer.
 func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*Replica, error) {
-	guessed, err := h.AcquireReplica(ctx, h.ResolveKey(stream, selector))
-	if err != nil || selector == "" {
-		return guessed, err
+	acquired, err := h.AcquireReplica(ctx, h.ResolveKey(stream, selector))
+	if selector == "" {
+		return acquired, err
 	}
-	key := guessed.GetSnapshot().Location.SelectRendition(selector).GetReplicaKey()
-	if key == guessed.key {
-		return guessed, nil
+	if key := h.ResolveKey(stream, selector); err == nil && key != acquired.key {
+		defer acquired.ReleaseReference()
+		acquired, err = h.AcquireReplica(ctx, key)
 	}
-	defer guessed.ReleaseReference()
-	return h.AcquireReplica(ctx, key)
+	newest := h.findNewestLocation(stream, selector)
+	switch {
+	case err != nil && !newest.Live:
+		return nil, err
+	case err != nil:
+		acquired = h.lockReplica(newest.SelectRendition(selector).GetReplicaKey())
+		acquired.referenceCount++
+	case acquired.GetSnapshot().Location == newest.SelectRendition(acquired.selector):
+		return acquired, nil
+	default:
+		acquired.mu.Lock()
+	}
+	defer acquired.mu.Unlock()
+	acquired.learnLocation(newest, time.Now())
+	if acquired.upstream.source == "" {
+		acquired.selectSource(time.Now())
+	}
+	return acquired, nil
 }
 
 // updateStreamReplicas calls update for the replica of each rendition of stream, with its lock held.

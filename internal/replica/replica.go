@@ -36,7 +36,11 @@ type Snapshot struct {
 	IsFinal bool
 	// EndProvenAt is, if Ended, the newest instant at which no later broadcast had saved a segment.
 	EndProvenAt time.Time
-	// Changed is closed on a new newest segment, on a change of Ended, EndProvenAt or Location, and
+	// IsStarting is true if a broadcast runs, and has no whole segment in this rendition. Segments are then those of earlier ones.
+	IsStarting bool
+	// ExpiredNumber is, if IsStarting, the newest number if the window lacks it, and otherwise 0.
+	ExpiredNumber uint64
+	// Changed is closed on a new newest segment, on a change of Ended, IsStarting, EndProvenAt or Location, and
 	// on a proof that follows none or an outdated one. It is not closed on each proof.
 	Changed <-chan struct{}
 	// PartsChanged is closed together with Changed, and on a change of Open.
@@ -76,6 +80,7 @@ type Replica struct {
 
 	mu                    sync.Mutex // Guards the fields below.
 	changed, partsChanged chan struct{}
+	proofAdded            chan struct{} // Nil until GetProvenSnapshot needs it.
 	location              cluster.StreamLocation
 	measured              segment.Renditions
 	removed               bool
@@ -174,6 +179,21 @@ func (r *Replica) GetCurrentAt() time.Time {
 	return r.hub.clock.convertToLocalTime(*r.currentAt.Load())
 }
 
+// GetProvenSnapshot returns a snapshot whose Location was still that of the newest broadcast at since, which a final answer about
+// that broadcast needs. Without such a proof it returns a channel too: call again after Options.ResumeWaiters has got it.
+func (r *Replica) GetProvenSnapshot(since time.Time) (snapshot *Snapshot, changed <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// The proof may be from a former source, whose location this replica does not adopt.
+	if proof := r.cache.proof; !r.getProofTime().Before(since) && r.location.Epoch >= proof.Epoch && (r.location.Live || proof.Ended) {
+		return r.GetSnapshot(), nil
+	}
+	if r.proofAdded == nil {
+		r.proofAdded = make(chan struct{})
+	}
+	return r.GetSnapshot(), r.proofAdded
+}
+
 // IsDraining reports whether the viewers of the replica should move to other servers.
 func (r *Replica) IsDraining() bool { return r.draining.Load() }
 
@@ -233,7 +253,10 @@ func (r *Replica) removeFromHub(now time.Time) {
 func (r *Replica) publishSnapshot(isChanged bool) {
 	next := &Snapshot{
 		Location: r.location, MeasuredRenditions: r.measured, Segments: make([]*segment.Segment, len(r.cache.segments)),
-		Open: r.cache.open, Ended: r.hasEnded(),
+		Open: r.cache.open, Ended: r.hasEnded(), IsStarting: r.cache.isStarting(),
+	}
+	if next.IsStarting && r.cache.proof.IsExpired {
+		next.ExpiredNumber = r.cache.proof.NewestNumber
 	}
 	for index, retained := range r.cache.segments {
 		next.Segments[index] = retained.Segment
@@ -245,7 +268,8 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 		next.EndProvenAt, next.IsFinal = r.getProofTime(), r.cache.proof.IsFinal
 	}
 	previous := r.GetSnapshot()
-	isChanged = previous != nil && (isChanged || previous.Ended != next.Ended || !previous.EndProvenAt.Equal(next.EndProvenAt))
+	isChanged = previous != nil && (isChanged || previous.Ended != next.Ended || previous.IsStarting != next.IsStarting ||
+		!previous.EndProvenAt.Equal(next.EndProvenAt))
 	if isChanged {
 		defer r.announceChange(r.changed, previous.GetNewest(), next.GetNewest())
 		r.changed = make(chan struct{})
@@ -277,4 +301,8 @@ func (r *Replica) publishCurrentAt() {
 		currentAt = r.cache.proof.ValidAt
 	}
 	r.currentAt.Store(&currentAt)
+	if r.proofAdded != nil {
+		r.announceChange(r.proofAdded, nil, nil)
+		r.proofAdded = nil
+	}
 }

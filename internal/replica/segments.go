@@ -12,6 +12,7 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 		r.completeFetch(added.Number, nil, segment.ErrExpired)
 		return
 	}
+	isOvertaking := r.cache.open != nil && added.PreviousNumber >= r.cache.open.GetNumber()
 	isInserted, isNewest := r.cache.insertSegment(added, now)
 	if !isInserted {
 		return
@@ -22,7 +23,11 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 		return
 	}
 	r.upstream.progressAt = now
-	r.forwardSegment(added)
+	if isOvertaking && r.isInUse(now) {
+		_, _, _ = r.findOrFetchSegment(added.PreviousNumber) // Its readers and subscribers are about to ask for it.
+	}
+	r.forwardSegment(r.cache.segments[len(r.cache.segments)-1].Segment)
+	r.subscribers.forwardParts(r.cache.open)
 
 	proofChanged := false
 	r.cache.releasePendingProofs(added.Number, func(pending segment.Proof) { proofChanged = r.applyProof(pending, now) || proofChanged })
@@ -41,11 +46,19 @@ func (r *Replica) wasNewestAtResume(index int) bool {
 
 // addProof accepts a proof from any server or epoch, because a proof stays true.
 func (r *Replica) addProof(proof segment.Proof, now time.Time) {
+	if r.isTakenDown(proof.NewestNumber) {
+		if !proof.IsStarting || proof.Epoch <= r.hub.getTakedown(r.stream).GetEpoch() {
+			return
+		}
+		proof.IsExpired = true
+	}
 	// An end without a number follows a takedown, so it does not show that segments are current.
-	if r.isTakenDown(proof.NewestNumber) || proof.Ended && proof.NewestNumber == 0 && !r.cache.isEmpty() {
+	if proof.Ended && proof.NewestNumber == 0 && !r.cache.isEmpty() {
 		return
 	}
-	if proof.NewestNumber > r.cache.getNewestNumber() {
+	if proof.IsExpired {
+		r.cache.releasePendingProofs(proof.NewestNumber, func(segment.Proof) {}) // Their segment cannot arrive.
+	} else if proof.NewestNumber > r.cache.getNewestNumber() {
 		r.addPendingProof(proof, now)
 		return
 	}
@@ -53,7 +66,7 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 	if !r.applyProof(proof, now) {
 		return
 	}
-	if wasOutdated || r.hasEnded() != r.GetSnapshot().Ended {
+	if wasOutdated || r.hasEnded() != r.GetSnapshot().Ended || r.cache.isStarting() != r.GetSnapshot().IsStarting {
 		r.sendStatus(now, false, true)
 		r.publishSnapshot(true)
 		return

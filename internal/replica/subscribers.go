@@ -28,6 +28,9 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts
 		r.subscribers.rejectSubscriber(from)
 		return
 	}
+	if !r.isStarted() {
+		r.adoptSupersedingLocation(now)
+	}
 	added := r.subscribers.addSubscriber(from, afterNumber, parts, now)
 	if !r.isStarted() {
 		return

@@ -23,6 +23,9 @@ type substituteKey struct {
 // FetchRendition is FetchSegment for a reader with selector.
 func (r *Replica) FetchRendition(ctx context.Context, selector string, number uint64) (*segment.Segment, error) {
 	fetched, err := r.FetchSegment(ctx, number)
+	if selector != r.selector && errors.Is(err, segment.ErrExpired) { // A restart may have abandoned only this replica's rendition.
+		return r.hub.options.Window.ReadSegment(ctx, cluster.FormatReplicaKey(r.stream, selector), number)
+	}
 	if err != nil || fetched.IsSelectedBy(selector) {
 		return fetched, err
 	}

@@ -22,15 +22,16 @@ import (
 // Lifetime is how long a token stays valid after the response that carried it.
 const Lifetime = 30 * time.Second
 
-// A token is the unpadded base64url form of: version (1 byte), viewer ID (8), expiry in Unix
+// A token is the unpadded base64url form of: body rendition and version (4 bits each), viewer ID (8), expiry in Unix
 // seconds (8), transfer time in milliseconds (2), transfer bytes (4; ignored without a transfer
 // time), stream length (1), stream, server, and an HMAC-SHA256 of all of these truncated to
 // signatureSize.
 const (
-	formatVersion  = 2
-	fixedSize      = 24
-	signatureSize  = 16
-	maxTokenLength = 512
+	formatVersion   = 2
+	versionBitCount = 4
+	fixedSize       = 24
+	signatureSize   = 16
+	maxTokenLength  = 512
 	// signingContext separates token signatures from other uses of the same secret.
 	signingContext = "bitlark viewer token"
 )
@@ -56,6 +57,8 @@ type Claims struct {
 	TransferTime time.Duration
 	// TransferBytes is the size of the segment that took TransferTime.
 	TransferBytes int
+	// BodyRendition is one more than the index of the rendition of the viewer's latest body, or 0. It is at most 15.
+	BodyRendition uint8
 }
 
 // Signer signs and verifies tokens. It is safe for concurrent use.
@@ -101,7 +104,7 @@ func NewClusterSigner(secrets credentials.Secrets) (*Signer, error) {
 // SignToken returns the token for claims. It needs no escaping in a URL path or query.
 func (s *Signer) SignToken(claims Claims) string {
 	payload := make([]byte, 0, 160)
-	payload = append(payload, formatVersion)
+	payload = append(payload, claims.BodyRendition<<versionBitCount|formatVersion)
 	payload = binary.BigEndian.AppendUint64(payload, claims.ViewerID)
 	payload = binary.BigEndian.AppendUint64(payload, uint64(s.origin.getLaterReading(claims.ExpiresAt).Unix()))
 	payload = binary.BigEndian.AppendUint16(payload, uint16(min((claims.TransferTime+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
@@ -126,16 +129,17 @@ func (s *Signer) VerifyToken(token string, now time.Time) (Claims, error) {
 	}
 	payload, signature := buffer[:size-signatureSize], buffer[size-signatureSize:size]
 	streamLength := int(payload[fixedSize-1])
-	if payload[0] != formatVersion || fixedSize+streamLength > len(payload) || !s.checkSignature(payload, signature) {
+	if payload[0]%(1<<versionBitCount) != formatVersion || fixedSize+streamLength > len(payload) || !s.checkSignature(payload, signature) {
 		return Claims{}, ErrInvalid
 	}
 	names := string(payload[fixedSize:])
 	claims := Claims{
-		ViewerID:     binary.BigEndian.Uint64(payload[1:]),
-		ExpiresAt:    time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
-		TransferTime: time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
-		Stream:       names[:streamLength],
-		Server:       cluster.NodeID(names[streamLength:]),
+		BodyRendition: payload[0] >> versionBitCount,
+		ViewerID:      binary.BigEndian.Uint64(payload[1:]),
+		ExpiresAt:     time.Unix(int64(binary.BigEndian.Uint64(payload[9:])), 0),
+		TransferTime:  time.Duration(binary.BigEndian.Uint16(payload[17:])) * time.Millisecond,
+		Stream:        names[:streamLength],
+		Server:        cluster.NodeID(names[streamLength:]),
 	}
 	if claims.TransferTime != 0 {
 		claims.TransferBytes = int(binary.BigEndian.Uint32(payload[19:]))

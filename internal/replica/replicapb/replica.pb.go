@@ -758,8 +758,12 @@ type Proof struct {
 	NewestNumber uint64                 `protobuf:"varint,1,opt,name=newest_number,json=newestNumber,proto3" json:"newest_number,omitempty"`
 	Ended        bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A lower bound on the receiver's clock.
-	ValidAt       int64 `protobuf:"zigzag64,3,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`
-	IsFinal       bool  `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	ValidAt    int64 `protobuf:"zigzag64,3,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`
+	IsFinal    bool  `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsStarting bool  `protobuf:"varint,11,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// The window lacks newest_number, so the sender need not hold it.
+	IsExpired     bool   `protobuf:"varint,12,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	Epoch         uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +824,27 @@ func (x *Proof) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *Proof) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
+func (x *Proof) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
+}
+
+func (x *Proof) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Route struct {
@@ -944,15 +969,16 @@ type Segment struct {
 	// If present, the payload is only this part of an open segment, and saved_at is that of the part.
 	Part *Part `protobuf:"bytes,12,opt,name=part,proto3" json:"part,omitempty"`
 	// The parts of a whole segment. The payload lacks the first omitted_part_count, which the receiver has.
-	Parts            []*Part `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
-	OmittedPartCount uint32  `protobuf:"varint,14,opt,name=omitted_part_count,json=omittedPartCount,proto3" json:"omitted_part_count,omitempty"`
-	Checksum         uint32  `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Renditions       string  `protobuf:"bytes,16,opt,name=renditions,proto3" json:"renditions,omitempty"`
-	RenditionIndex   uint32  `protobuf:"varint,17,opt,name=rendition_index,json=renditionIndex,proto3" json:"rendition_index,omitempty"`
-	IsGap            bool    `protobuf:"varint,18,opt,name=is_gap,json=isGap,proto3" json:"is_gap,omitempty"`
-	FollowsGap       bool    `protobuf:"varint,19,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Parts             []*Part `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
+	OmittedPartCount  uint32  `protobuf:"varint,14,opt,name=omitted_part_count,json=omittedPartCount,proto3" json:"omitted_part_count,omitempty"`
+	Checksum          uint32  `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Renditions        string  `protobuf:"bytes,16,opt,name=renditions,proto3" json:"renditions,omitempty"`
+	RenditionIndex    uint32  `protobuf:"varint,17,opt,name=rendition_index,json=renditionIndex,proto3" json:"rendition_index,omitempty"`
+	IsGap             bool    `protobuf:"varint,18,opt,name=is_gap,json=isGap,proto3" json:"is_gap,omitempty"`
+	FollowsGap        bool    `protobuf:"varint,19,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
+	PrecedingGapCount uint64  `protobuf:"varint,20,opt,name=preceding_gap_count,json=precedingGapCount,proto3" json:"preceding_gap_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -1118,6 +1144,13 @@ func (x *Segment) GetFollowsGap() bool {
 	return false
 }
 
+func (x *Segment) GetPrecedingGapCount() uint64 {
+	if x != nil {
+		return x.PrecedingGapCount
+	}
+	return 0
+}
+
 // Part is segment.PartInfo.
 type Part struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,13 +1300,18 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bTakedown\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
-	"lastNumber\"x\n" +
+	"lastNumber\"\xce\x01\n" +
 	"\x05Proof\x12#\n" +
 	"\rnewest_number\x18\x01 \x01(\x04R\fnewestNumber\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x19\n" +
 	"\bvalid_at\x18\x03 \x01(\x12R\avalidAt\x12\x19\n" +
 	"\bis_final\x18\n" +
-	" \x01(\bR\aisFinal\"\xef\x01\n" +
+	" \x01(\bR\aisFinal\x12\x1f\n" +
+	"\vis_starting\x18\v \x01(\bR\n" +
+	"isStarting\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\f \x01(\bR\tisExpired\x12\x14\n" +
+	"\x05epoch\x18\r \x01(\x04R\x05epoch\"\xef\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1285,7 +1323,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
 	"renditions\x12/\n" +
-	"\x13measured_renditions\x18\b \x01(\tR\x12measuredRenditions\"\xc8\x05\n" +
+	"\x13measured_renditions\x18\b \x01(\tR\x12measuredRenditions\"\xf8\x05\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1309,7 +1347,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0frendition_index\x18\x11 \x01(\rR\x0erenditionIndex\x12\x15\n" +
 	"\x06is_gap\x18\x12 \x01(\bR\x05isGap\x12\x1f\n" +
 	"\vfollows_gap\x18\x13 \x01(\bR\n" +
-	"followsGap\"\xd9\x01\n" +
+	"followsGap\x12.\n" +
+	"\x13preceding_gap_count\x18\x14 \x01(\x04R\x11precedingGapCount\"\xd9\x01\n" +
 	"\x04Part\x12\x1c\n" +
 	"\trendition\x18\x01 \x01(\rR\trendition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x121\n" +
