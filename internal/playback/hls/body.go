@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
@@ -33,7 +34,7 @@ func serveSegment(ctx context.Context, writer http.ResponseWriter, session Sessi
 // removeInitialization returns the fragments of body, which starts the segment info, and the writer for them. It keeps the section at a
 // discontinuity, because VLC ignores a second EXT-X-MAP.
 func removeInitialization(info segment.Info, body []byte, writer http.ResponseWriter) ([]byte, http.ResponseWriter) {
-	if isMP4(info) && !hasDiscontinuityTag(info) {
+	if isMP4(info) && !info.HasDiscontinuityTag() && !info.FollowsGap {
 		if initialization, fragments, _ := media.SplitMP4(body); len(initialization) > 0 {
 			return fragments, partialBodyWriter{writer}
 		}
@@ -63,17 +64,20 @@ func (w partialBodyWriter) Write(body []byte) (int, error) {
 // Unwrap lets http.ResponseController set deadlines.
 func (w partialBodyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// serveInitialization sends the prefix of the newest segment with discontinuityCount.
-func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath, discontinuityCount uint64) error {
+// serveInitialization sends the prefix of the newest segment whose discontinuity sequence number is discontinuityCount.
+func (s *Service) serveInitialization(
+	ctx context.Context, writer http.ResponseWriter, session Session, path sessionPath, discontinuityCount uint64, receivedAt time.Time,
+) error {
+	isProven := !session.GetProofTime().Before(receivedAt)
 	snapshot, err := session.WaitUntilCurrent(ctx)
 	if err != nil {
 		return err
 	}
 	if len(snapshot.Segments) == 0 {
-		return api.NewOfflineProblem(path.stream)
+		return explainEmptyWindow(path.stream, snapshot)
 	}
 	var body []byte
-	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.DiscontinuityCount == discontinuityCount {
+	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.GetDiscontinuitySequence() == discontinuityCount {
 		body = open.Parts[0].Body
 	} else if number, err := s.catalog.findDiscontinuitySequence(s.catalog.selectIndexKey(path.key, path.rendition, snapshot), snapshot, discontinuityCount); err != nil {
 		return err
@@ -83,6 +87,8 @@ func (s *Service) serveInitialization(ctx context.Context, writer http.ResponseW
 			return err
 		}
 		body = fetched.Body
+	} else if !isProven {
+		return errProofNeeded
 	}
 	// The size limit keeps this write, which bypasses the egress scheduler, small.
 	if initialization, _, _ := media.SplitMP4(body); len(initialization) > 0 && len(initialization) <= media.MaxInitializationBytes {

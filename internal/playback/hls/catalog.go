@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/replica"
@@ -38,10 +39,20 @@ var (
 	errListingNeeded = errors.New("no holder has described the older segments")
 	// errProofNeeded indicates that the request must be repeated after the next proof.
 	errProofNeeded = errors.New("the session's previous server may have listed a newer segment")
+	// errFirstSegmentNeeded indicates that the request must be repeated after the rendition's next save.
+	errFirstSegmentNeeded = errors.New("the broadcast has no whole segment in the rendition yet")
 )
 
 func isIncomplete(err error) bool {
-	return errors.Is(err, errListingNeeded) || errors.Is(err, errProofNeeded)
+	return errors.Is(err, errListingNeeded) || errors.Is(err, errProofNeeded) || errors.Is(err, errFirstSegmentNeeded)
+}
+
+// explainEmptyWindow returns the answer to a session's request if snapshot has no segment for it.
+func explainEmptyWindow(stream string, snapshot *replica.Snapshot) error {
+	if snapshot.Ended {
+		return api.NewOfflineProblem(stream)
+	}
+	return errFirstSegmentNeeded
 }
 
 // catalog remembers the descriptions of more segments than a replica retains.
@@ -123,7 +134,7 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 }
 
 // collectSegments returns up to maxCount consecutive segments of the window from firstNumber, and at least
-// newest. It stops at a jump of the media sequence numbers, which no tag can express, and at a change
+// newest. It stops at a jump of the media or discontinuity sequence numbers, which no tag can express, and at a change
 // of container, because no tag ends EXT-X-MAP. hasHole is true if it has stopped at a segment that is not known.
 func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint64, maxCount int) (infos []segment.Info, hasHole bool) {
 	firstNumber = max(firstNumber, newest.WindowStart, i.expiredBelow, 1)
@@ -132,13 +143,23 @@ func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint6
 		previous, isKnown := i.segments[oldest.PreviousNumber]
 		duration += previous.Duration
 		if hasHole = !isKnown; hasHole || duration > maxListedDuration || isMP4(previous) != isMP4(newest.Info) ||
-			previous.GetMediaSequence()+1 != oldest.GetMediaSequence() {
+			!continuesSequences(&previous, &oldest) {
 			break
 		}
 		infos, oldest = append(infos, previous), previous
 	}
 	slices.Reverse(infos)
 	return infos, hasHole
+}
+
+// continuesSequences reports whether next can follow previous in a playlist. Their extra discontinuities can differ if a new
+// broadcast lacks the rendition.
+func continuesSequences(previous, next *segment.Info) bool {
+	extraCount := previous.ExtraDiscontinuityCount
+	if next.HasExtraDiscontinuity {
+		extraCount++
+	}
+	return previous.GetMediaSequence()+1 == next.GetMediaSequence() && extraCount == next.ExtraDiscontinuityCount
 }
 
 // shareSegments is collectSegments without a maxCount. All sessions share the result, which is read-only: a copy
@@ -183,15 +204,15 @@ func (c *catalog) findDiscontinuitySequence(key cluster.ReplicaKey, snapshot *re
 	defer c.mu.Unlock()
 	index := c.useIndex(key)
 	newest := index.addSnapshot(snapshot)
-	if newest.DiscontinuityCount == discontinuityCount && !newest.IsGap {
+	if newest.GetDiscontinuitySequence() == discontinuityCount && !newest.IsGap {
 		return newest.Number, nil
 	}
 	for _, known := range index.segments {
-		if known.DiscontinuityCount == discontinuityCount && !known.IsGap {
+		if known.GetDiscontinuitySequence() == discontinuityCount && !known.IsGap {
 			number = max(number, known.Number)
 		}
 	}
-	if number == 0 && discontinuityCount <= newest.DiscontinuityCount && index.completeThrough+1 < newest.Number {
+	if number == 0 && discontinuityCount <= newest.GetDiscontinuitySequence() && index.completeThrough+1 < newest.Number {
 		return 0, errListingNeeded
 	}
 	return number, nil
@@ -235,6 +256,7 @@ func (i *streamIndex) addListing(listing segment.Listing, newestNumber uint64) {
 	i.completeThrough, i.expiredBelow = newestNumber, newestNumber
 	if len(listing.Segments) > 0 {
 		i.expiredBelow = listing.Segments[0].Number
+		i.completeThrough = min(newestNumber, listing.Segments[len(listing.Segments)-1].Number) // The holder may lag.
 	}
 }
 

@@ -88,6 +88,12 @@ func (s *Service) waitForStart(ctx context.Context, session Session, viewer deli
 		if err != nil {
 			return nil, nil, err
 		}
+		if snapshot.IsStarting && (route != api.RouteHLSRewind || len(snapshot.Segments) == 0) {
+			if err := waitForFirstSegment(ctx, viewer.Stream, snapshot, holdUntil.Add(startHoldTime-entryHoldTime)); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
 		if newest := snapshot.GetNewest(); route == api.RouteHLSLowLatency && newest != nil && newest.PartCount > 0 && !snapshot.Ended {
 			return snapshot, []segment.Info{newest.Info}, nil
 		}
@@ -97,7 +103,7 @@ func (s *Service) waitForStart(ctx context.Context, session Session, viewer deli
 			extended := fetchInitialSegments(ctx, session.FetchSegment, snapshot)
 			infos = s.catalog.listInitialSegments(ctx, s.catalog.selectIndexKey(session.GetReplicaKey(), viewer.Rendition, extended), extended)
 			waitUntil = computeOverdueTime(snapshot.Segments[len(snapshot.Segments)-1])
-			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.Discontinuity })
+			isContinuous := !slices.ContainsFunc(infos[1:], func(info segment.Info) bool { return info.HasDiscontinuityTag() })
 			if snapshot.Ended || (len(infos) == initialSegmentCount && isContinuous) {
 				return snapshot, infos, nil
 			}
@@ -112,6 +118,15 @@ func (s *Service) waitForStart(ctx context.Context, session Session, viewer deli
 			return nil, nil, err
 		}
 	}
+}
+
+// waitForFirstSegment waits for a change of snapshot, whose broadcast runs without a whole segment. After deadline it returns a refusal.
+func waitForFirstSegment(ctx context.Context, stream string, snapshot *replica.Snapshot, deadline time.Time) error {
+	if time.Until(deadline) <= 0 {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"stream %s has not saved the first segment of its broadcast within %v", stream, startHoldTime).WithRetryAfter(time.Second)
+	}
+	return timing.WaitForChange(ctx, snapshot.Changed, time.Until(deadline))
 }
 
 // PrepareJoin fetches what an entry request for the stream of source would otherwise wait for.

@@ -45,6 +45,7 @@ type fixture struct {
 	changed    chan struct{}
 	hasEnded   bool
 	isFinal    bool
+	isStarting bool
 	openErrors []error // Returned by the next calls of openSession.
 	listErr    error
 	listCount  int
@@ -146,11 +147,14 @@ func (f *fixture) SignToken() string {
 func (f *fixture) WaitUntilCurrent(context.Context) (*replica.Snapshot, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if len(f.saved) == 0 {
+		return &replica.Snapshot{IsStarting: true, Changed: f.changed}, nil
+	}
 	newest := *f.saved[len(f.saved)-1]
 	newest.SavedAt = newest.SavedAt.Add(-f.ageError)
 	return &replica.Snapshot{
 		Location: cluster.StreamLocation{BitrateBps: 6e6, Renditions: f.declared}, MeasuredRenditions: f.measured, Segments: []*segment.Segment{&newest}, Ended: f.hasEnded, IsFinal: f.isFinal, Changed: f.changed, Open: f.open,
-		EndProvenAt: time.Now().Add(-f.proofAge),
+		EndProvenAt: time.Now().Add(-f.proofAge), IsStarting: f.isStarting,
 	}, nil
 }
 

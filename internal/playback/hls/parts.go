@@ -59,8 +59,11 @@ func listParts(snapshot *replica.Snapshot, infos []segment.Info, maxAge, minTarg
 	}
 	for count := 1; count <= min(len(infos), len(snapshot.Segments)) && age < maxAge; count++ {
 		retained := snapshot.Segments[len(snapshot.Segments)-count:]
-		if retained[0].Number != infos[len(infos)-count].Number || len(retained[0].Parts) == 0 {
+		if retained[0].Number != infos[len(infos)-count].Number || len(retained[0].Parts) == 0 && !retained[0].IsGap {
 			break
+		}
+		if retained[0].IsGap { // It says nothing about whether the broadcast has parts.
+			age, listed.target = age+retained[0].Duration, max(listed.target, minTarget)
 		}
 		for _, part := range retained[0].Parts {
 			addPart(part)
@@ -110,10 +113,11 @@ func (l partList) appendWholeParts(playlist []byte, number uint64, names fileNam
 }
 
 // appendOpenParts ends the playlist whose last whole segment is newest.
-func (l partList) appendOpenParts(playlist []byte, newest segment.Info, names fileNames) []byte {
+func (l partList) appendOpenParts(playlist []byte, newest segment.Info, needsMap bool, names fileNames) []byte {
 	number := newest.Number + 1
 	if l.open != nil {
-		playlist, number = appendSegmentTags(playlist, l.open.Info, false, names), l.open.Info.Number
+		playlist, _ = appendSegmentTags(playlist, l.open.Info, needsMap, names)
+		number = l.open.Info.Number
 		for _, part := range l.open.Parts {
 			playlist = appendPart(playlist, number, part.PartInfo, names)
 		}
@@ -125,7 +129,7 @@ func (l partList) appendOpenParts(playlist []byte, newest segment.Info, names fi
 // appendRenditionReports states this playlist's end for the other renditions, which have the same numbers. The server may have no
 // copy of them. If one lags, the player's first reload of it waits.
 func (l partList) appendRenditionReports(playlist []byte, newest segment.Info, names fileNames) []byte {
-	sequence, partCount := newest.GetMediaSequence(), newest.PartCount
+	sequence, partCount := newest.GetMediaSequence(), max(newest.PartCount, 1)
 	if l.open != nil {
 		sequence, partCount = sequence+1, len(l.open.Parts)
 	}

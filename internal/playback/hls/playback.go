@@ -27,6 +27,9 @@ import (
 // until its hold time ends.
 const (
 	entryHoldTime = 8 * time.Second
+	// startHoldTime replaces it while a broadcast has no whole segment. It covers the longest usual keyframe interval,
+	// and is below the 20 s after which hls.js gives up a request.
+	startHoldTime = 15 * time.Second
 	// playlistHoldTime fits between the expiry of a freshness proof and the 6 s promise.
 	playlistHoldTime = 1200 * time.Millisecond
 	segmentHoldTime  = 3 * time.Second

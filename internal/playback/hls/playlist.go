@@ -51,8 +51,8 @@ func formatMultivariantPlaylist(initial pathway, variants []variant, backups []p
 // gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
 func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	first, parts := listed.infos[0], listed.parts
-	discontinuitySequence := first.DiscontinuityCount
-	if hasDiscontinuityTag(first) {
+	discontinuitySequence := first.GetDiscontinuitySequence()
+	if first.HasDiscontinuityTag() {
 		discontinuitySequence--
 	}
 	version, names := 3, fileNames{api.JoinSessionFile(listed.rendition, ""), ".ts"}
@@ -69,8 +69,10 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	} else if playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%d\n", -2*listed.targetDuration/time.Second); canBlockReload {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
-	for index, info := range listed.infos {
-		playlist = parts.appendWholeParts(appendSegmentTags(playlist, info, index == 0, names), info.Number, names)
+	needsMap := true
+	for _, info := range listed.infos {
+		playlist, needsMap = appendSegmentTags(playlist, info, needsMap, names)
+		playlist = parts.appendWholeParts(playlist, info.Number, names)
 		if info.IsGap {
 			playlist = append(playlist, "#EXT-X-GAP\n"...)
 		}
@@ -81,26 +83,23 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 		return append(playlist, "#EXT-X-ENDLIST\n"...)
 	}
 	if parts.target != 0 {
-		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], names)
+		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], needsMap, names)
 	}
 	return playlist
 }
 
-// appendSegmentTags appends the tags that precede a segment's parts.
-func appendSegmentTags(playlist []byte, info segment.Info, isFirst bool, names fileNames) []byte {
+// appendSegmentTags appends the tags that precede a segment's parts. needsMap is true until a discontinuity sequence has had its
+// EXT-X-MAP. A gap gets none, because players load it, and its sequence may never have an initialization section.
+func appendSegmentTags(playlist []byte, info segment.Info, needsMap bool, names fileNames) (extended []byte, stillNeedsMap bool) {
 	if info.ProgramTimeNanos != 0 {
 		playlist = append(playlist, "#EXT-X-PROGRAM-DATE-TIME:"...)
 		playlist = append(time.Unix(0, info.ProgramTimeNanos).UTC().AppendFormat(playlist, programTimeLayout), '\n')
 	}
-	if hasDiscontinuityTag(info) {
-		playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
+	if info.HasDiscontinuityTag() {
+		playlist, needsMap = append(playlist, "#EXT-X-DISCONTINUITY\n"...), true
 	}
-	if isMP4(info) && (isFirst || info.Discontinuity) {
-		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%s%d.mp4\"\n", names.prefix, initializationPrefix, info.DiscontinuityCount)
+	if isMP4(info) && needsMap && !info.IsGap {
+		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%s%d.mp4\"\n", names.prefix, initializationPrefix, info.GetDiscontinuitySequence())
 	}
-	return playlist
-}
-
-func hasDiscontinuityTag(info segment.Info) bool {
-	return info.Discontinuity && info.DiscontinuityCount > 0
+	return playlist, needsMap && info.IsGap
 }

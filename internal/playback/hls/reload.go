@@ -62,14 +62,15 @@ func parseReloadDirective(query url.Values, hasParts bool) reloadDirective {
 
 // checkPlaylist returns nil if listed, which ends with snapshot, answers the request.
 func (d reloadDirective) checkPlaylist(listed mediaPlaylist, snapshot *replica.Snapshot) error {
-	lastSequence, timeout := listed.infos[len(listed.infos)-1].GetMediaSequence(), maxBlockedTargetDurations*listed.targetDuration
+	maxSequence := listed.infos[len(listed.infos)-1].GetMediaSequence() + delivery.GetMaxReloadLead(snapshot)
+	timeout := maxBlockedTargetDurations * listed.targetDuration
 	switch {
 	case listed.hasEnded:
 		return nil
 	case !d.isRequired || d.awaited.IsListed(snapshot):
 		return d.problem
-	case d.awaited.MediaSequence > lastSequence+delivery.MaxReloadLead:
-		return api.NewInvalidRequest("%s is %d, expected at most %d", api.QueryAwaitedSegment, d.awaited.MediaSequence, lastSequence+delivery.MaxReloadLead)
+	case d.awaited.MediaSequence > maxSequence:
+		return api.NewInvalidRequest("%s is %d, expected at most %d", api.QueryAwaitedSegment, d.awaited.MediaSequence, maxSequence)
 	case time.Since(d.receivedAt) >= timeout:
 		return errors.Join(errReloadTimeout, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
 			"the broadcaster has not saved media sequence number %d within %v", d.awaited.MediaSequence, timeout).WithRetryAfter(time.Second))

@@ -106,11 +106,15 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		path.token = token
 		targetDuration := s.catalog.getTargetDuration(path)
 		s.redirects.recordRedirect(path.stream, targetDuration)
+		previous := s.catalog.getProgress(path.getDefaultKey(), path.viewerID)
 		if resource == resourcePlaylist {
-			setTargetDuration(request.URL, targetDuration)
+			raiseQueryNumber(request.URL, queryTargetDuration, uint64(targetDuration/time.Second))
+			if path.partTarget != 0 {
+				raiseQueryNumber(request.URL, queryPartTarget, uint64(previous.partTarget.Milliseconds()))
+			}
 		}
 		if path.firstNumber != 0 { // The next server may lag.
-			path.firstNumber = max(path.firstNumber, s.catalog.getProgress(path.getDefaultKey(), path.viewerID).firstNumber)
+			path.firstNumber = max(path.firstNumber, previous.firstNumber)
 		}
 		return path.buildPath(file)
 	})
@@ -148,7 +152,7 @@ func (s *Service) serveSessionFile(writer http.ResponseWriter, request *http.Req
 		case resourcePart:
 			return s.servePart(ctx, writer, session, cluster.FormatReplicaKey(path.stream, path.rendition), file.number, file.partIndex)
 		default:
-			return s.serveInitialization(ctx, writer, session, path, file.number)
+			return s.serveInitialization(ctx, writer, session, path, file.number, receivedAt)
 		}
 	}
 	// Each attempt has a new session, so that the wait for a listing does not outdate the snapshot.
@@ -176,8 +180,9 @@ func (s *Service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	}
 	notice := session.GetRaidNotice()
 	notice.SetHeaders(writer.Header(), snapshot.Ended)
-	if len(snapshot.Segments) == 0 {
-		return api.NewOfflineProblem(path.stream)
+	// A session that began with the new broadcast in another rendition must not get the end of the previous one.
+	if newest := snapshot.GetNewest(); newest == nil || snapshot.IsStarting && newest.Number < path.firstNumber {
+		return explainEmptyWindow(path.stream, snapshot)
 	}
 	session.CommitSlot()
 	listed, err := s.catalog.continuePlaylist(path, snapshot, session.GetAdmissionTime(), isProven)

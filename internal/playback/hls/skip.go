@@ -38,7 +38,7 @@ func (s *skipTags) addTag(infos []segment.Info, lastNumber uint64) {
 	if lastNumber == 0 || len(infos) <= chromiumQueueLength {
 		return
 	}
-	if target := infos[len(infos)-chromiumQueueLength]; target.Number > lastNumber+1 && !hasDiscontinuityTag(target) {
+	if target := infos[len(infos)-chromiumQueueLength]; target.Number > lastNumber+1 && !target.HasDiscontinuityTag() {
 		s.numbers = append(slices.Clip(s.numbers), target.Number)
 	}
 }

@@ -25,11 +25,10 @@ func (p sessionPath) formatQuery() string {
 	return ""
 }
 
-// setTargetDuration adds targetDuration, unless it is 0, to the query of playlistURL, which a redirect copies.
-func setTargetDuration(playlistURL *url.URL, targetDuration time.Duration) {
-	if targetDuration > 0 {
-		query := playlistURL.Query()
-		query.Set(queryTargetDuration, strconv.Itoa(int(targetDuration/time.Second)))
+// raiseQueryNumber sets the parameter name of playlistURL, which a redirect copies, to value unless that is 0 or lower.
+func raiseQueryNumber(playlistURL *url.URL, name string, value uint64) {
+	if query := playlistURL.Query(); value > parseQueryNumber(query, name, 64) {
+		query.Set(name, strconv.FormatUint(value, 10))
 		playlistURL.RawQuery = query.Encode()
 	}
 }
