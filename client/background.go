@@ -14,6 +14,8 @@ import (
 type backgroundCall struct {
 	cancel context.CancelFunc
 	done   chan struct{}
+	// bytesAdded has an element while Viewer.partial may have bytes for OnPart.
+	bytesAdded chan struct{}
 	// isDetached is true while no caller waits. The call then ends with its next response or failure.
 	isDetached bool
 	// delivery and err are valid once done is closed.
@@ -32,12 +34,7 @@ func (v *Viewer) receiveInBackground(ctx context.Context) (Delivery, error) {
 		call := v.background
 		wasComplete := notify.IsClosed(call.done)
 		call.isDetached = false
-		v.runUnlocked(func() {
-			select {
-			case <-call.done:
-			case <-ctx.Done():
-			}
-		})
+		v.waitForCall(ctx, call)
 		if call.isDetached = !notify.IsClosed(call.done); call.isDetached {
 			if len(v.round.attempts) == 0 {
 				call.cancel() // It waits for a backoff or a retry hint, which the policy keeps.
@@ -50,17 +47,35 @@ func (v *Viewer) receiveInBackground(ctx context.Context) (Delivery, error) {
 			return Delivery{}, ErrClosed
 		case isOutdated && call.err == nil:
 			v.undoDelivery()
+			v.partial.body = nil
 			now := v.readClock()
 			v.policy.ReturnToServer(now, now) // The Link of that delivery would skip it without a marker.
 		case !isOutdated && !errors.Is(call.err, context.Canceled):
+			v.passRemainder(&call.delivery)
 			return call.delivery, call.err
 		}
 	}
 	return Delivery{}, ctx.Err()
 }
 
+// waitForCall calls OnPart until call is done or ctx ends.
+func (v *Viewer) waitForCall(ctx context.Context, call *backgroundCall) {
+	for !notify.IsClosed(call.done) && ctx.Err() == nil {
+		v.runUnlocked(func() {
+			select {
+			case <-call.bytesAdded:
+			case <-call.done:
+			case <-ctx.Done():
+			}
+		})
+		if !notify.IsClosed(call.done) { // Otherwise the delivery may be outdated.
+			v.passStreamedBytes()
+		}
+	}
+}
+
 func (v *Viewer) startBackgroundCall(ctx context.Context) {
-	call := &backgroundCall{done: make(chan struct{})}
+	call := &backgroundCall{done: make(chan struct{}), bytesAdded: make(chan struct{}, 1)}
 	ctx, call.cancel = context.WithCancel(ctx)
 	v.background = call
 	v.policy.PostponePreparation(v.readClock()) // Without a caller, no further attempt may start.

@@ -98,15 +98,20 @@ func (s *session) applySwitch(stream string) bool {
 
 func (s *session) returnToSource() { s.position, s.source = s.source, position{} }
 
-// recordResponse applies a complete 200 or 204. It marks a delivery that does not continue the previous
-// one, which a server cannot know of a viewer that has joined again.
+// markDiscontinuity marks next if it does not continue the previous delivery, which a server cannot know of a viewer that has
+// joined again. The marker of a segment's first response also holds for its later ones.
+func (s *session) markDiscontinuity(next *Delivery) {
+	isBroken := s.deliveredStream != "" && (s.hasReturned || s.deliveredStream != s.stream || next.Number != s.deliveredNumber+1)
+	wasMarked := s.partial.stream == s.stream && s.partial.number == next.Number && s.partial.described.Discontinuity
+	next.Discontinuity = next.Discontinuity || isBroken || wasMarked
+}
+
+// recordResponse applies a complete 200 or 204.
 func (s *session) recordResponse(delivery *Delivery, hasBody bool) {
 	if s.source, s.raid.followed = (position{}), (announcement{}); !hasBody {
 		return
 	}
-	if s.deliveredStream != "" && (s.hasReturned || s.deliveredStream != s.stream || delivery.Number != s.deliveredNumber+1) {
-		delivery.Discontinuity = true
-	}
+	s.markDiscontinuity(delivery)
 	s.previousContinuity, s.previousNumber = s.continuity, s.lastNumber
 	delivery.Stream, s.lastNumber, delivery.Renditions = s.stream, delivery.Number, s.rendition.list
 	s.lastRendition = delivery.Rendition

@@ -148,7 +148,9 @@ func (v *Viewer) ReceiveSegment(ctx context.Context) (Delivery, error) {
 	if v.hasShortCalls {
 		return v.receiveInBackground(ctx)
 	}
-	return v.receiveSegment(ctx)
+	delivery, err := v.receiveSegment(ctx)
+	v.passRemainder(&delivery)
+	return delivery, err
 }
 
 func (v *Viewer) receiveSegment(ctx context.Context) (Delivery, error) {
@@ -164,8 +166,8 @@ func (v *Viewer) receiveSegment(ctx context.Context) (Delivery, error) {
 			}
 		}
 		v.pendingStream = ""
-		if delivery, err := v.runRound(ctx); delivery.Stream != "" || err != nil {
-			v.passRemainder(&delivery)
+		delivery, err := v.runRound(ctx)
+		if !v.rendition.fallBackToDefault(err) && (delivery.Stream != "" || err != nil) {
 			return delivery, err
 		}
 	}

@@ -39,6 +39,8 @@ type partialSegment struct {
 	rendition string
 	// body is what streamed responses have brought, until a Delivery takes it.
 	body []byte
+	// described has the headers of the response that has last extended body.
+	described Delivery
 	// passedBytes is how much of the segment OnPart has got.
 	passedBytes int
 	// previousSize is that of the latest Delivery.
@@ -98,6 +100,7 @@ func (a *attempt) readStreamedBody(response *http.Response) (delivery Delivery, 
 	}
 	v.mu.Lock()
 	v.partial.selectSegment(v.stream, &delivery)
+	v.markDiscontinuity(&delivery)
 	body, expectedSize := v.partial.body, v.partial.previousSize
 	v.lastTransfer = api.TransferReport{} // The time of this body measures the encoder. The server keeps the last report.
 	v.mu.Unlock()
@@ -141,10 +144,26 @@ func (a *attempt) recordStreamedBytes(described *Delivery, body []byte) {
 	v := a.viewer
 	var passed PartialDelivery
 	a.recordEvent(func(now time.Duration, id retry.AttemptID) {
-		v.partial.body, passed = body, v.partial.passBytes(described, body)
+		v.partial.body, v.partial.described = body, *described
+		if v.background == nil {
+			passed = v.partial.passBytes(described, body)
+		} else {
+			select { // OnPart runs only during ReceiveSegment, so its caller passes the bytes.
+			case v.background.bytesAdded <- struct{}{}:
+			default:
+			}
+		}
 		v.policy.RecordProgress(now, id)
 	})
 	if len(passed.Body) > 0 {
 		v.options.OnPart(passed)
+	}
+}
+
+// passStreamedBytes gives OnPart the bytes that a backgroundCall has received.
+func (v *Viewer) passStreamedBytes() {
+	if len(v.partial.body) > v.partial.passedBytes {
+		passed := v.partial.passBytes(&v.partial.described, v.partial.body)
+		v.runUnlocked(func() { v.options.OnPart(passed) })
 	}
 }

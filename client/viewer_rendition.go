@@ -18,6 +18,8 @@ type renditionChoice struct {
 	requested, granted string
 	// isPending is true until a Link has requested.
 	isPending bool
+	// hasJoined is true after the first Link. isAbsent is true from the refusal of a later join for requested until the next response.
+	hasJoined, isAbsent bool
 	// list is the parsed form of header, which is api.HeaderRenditions of the latest response.
 	header string
 	list   []Rendition
@@ -48,6 +50,7 @@ func (v *Viewer) SwitchRendition(name string) error {
 
 // recordHeaders applies a 200 or 204 with link.
 func (c *renditionChoice) recordHeaders(link *url.URL, header http.Header) {
+	c.hasJoined, c.isAbsent = true, false
 	text := getHeader(header, api.HeaderRenditions)
 	if text != c.header {
 		parsed, _ := segment.ParseRenditions(text) // A malformed list leaves Delivery.Renditions empty.
@@ -59,12 +62,25 @@ func (c *renditionChoice) recordHeaders(link *url.URL, header http.Header) {
 	}
 }
 
+// fallBackToDefault reports whether the viewer must repeat its join in the default rendition, because err shows that a later
+// broadcast lacks the requested one. With its token it then asks for that again.
+func (c *renditionChoice) fallBackToDefault(err error) bool {
+	if err != nil {
+		c.isAbsent = c.hasJoined && !c.isAbsent && errors.Is(err, ErrRenditionUnknown)
+		c.isPending = c.isPending || c.isAbsent
+	}
+	return err != nil && c.isAbsent
+}
+
 // selectRendition returns the value of api.QueryRendition. The rest of a segment is in the rendition of its start. A
 // resume does not ask for a rise, because another server might refuse the viewer for it.
 func (s *session) selectRendition(isPoll bool) string {
 	choice := &s.rendition
 	if s.getOffset() > 0 {
 		return s.partial.rendition
+	}
+	if choice.isAbsent {
+		return ""
 	}
 	if !isPoll && s.slotURL != nil && choice.getBitrate(choice.requested) > choice.getBitrate(choice.granted) {
 		return choice.granted

@@ -52,3 +52,22 @@ func TestUnknownRenditionIsNotAnOfflineStream(t *testing.T) {
 		t.Error("SwitchRendition accepted a malformed name")
 	}
 }
+
+func TestViewerJoinsALaterBroadcastThatLacksItsRendition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		viewer, transport := startViewer(t, map[string]fakeNode{"a": newSequenceNode(serveLowRendition,
+			newRejectingNode(http.StatusGone, api.ProblemBroadcastEnded, 0), newRejectingNode(http.StatusNotFound, api.ProblemRenditionUnknown, 0),
+			serveNextSegment)}, "a")
+		if err := viewer.SwitchRendition("low"); err != nil {
+			t.Fatal(err)
+		}
+		expectDelivery(t, viewer, "a", 10)
+		if _, err := viewer.ReceiveSegment(t.Context()); !errors.Is(err, ErrBroadcastEnded) {
+			t.Fatalf("ReceiveSegment returned %v, expected ErrBroadcastEnded", err)
+		}
+		expectDelivery(t, viewer, "a", 11)
+		expectLastURL(t, transport, "http://a/v1/streams/chess/live?after=10&after_rendition=low")
+		expectDelivery(t, viewer, "a", 12)
+		expectLastURL(t, transport, "http://a/v1/streams/chess/live?after=11&rendition=low&token=a")
+	})
+}
