@@ -191,7 +191,7 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 	}
 }
 
-// fetchOvertakenSegment returns the streamed segment, which snapshot lacks, if a later one shows that it is whole. Otherwise it returns nil.
+// fetchOvertakenSegment returns the streamed segment, which snapshot lacks, if a later one shows that it is whole, or else nil.
 func (p *poll) fetchOvertakenSegment(ctx context.Context, snapshot *replica.Snapshot) *segment.Segment {
 	number := p.streamed.number
 	if newest := snapshot.GetNewest(); newest == nil || newest.Number <= number || findOldestAbove(snapshot, number).PreviousNumber < number {

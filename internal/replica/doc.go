@@ -43,9 +43,9 @@
 // # Renditions
 //
 // Each rendition has its own replicas, subscriptions and proofs. Takedowns, leases and Hub.WithdrawOrigin concern all
-// renditions of a stream. A gap travels as an empty segment, and each segment says how many gaps precede it. The origins send every rendition's measured peak and
-// format with the default one's status, so an HLS entry copies only that. A replica whose rendition a new broadcast
-// lacks gives its viewers to the default one.
+// renditions of a stream. A gap travels as an empty segment, and each segment says how many gaps precede it. The origins
+// send every rendition's measured peak and format with the default one's status, so an HLS entry copies only that. A
+// replica whose rendition a new broadcast lacks gives its viewers to the default one.
 //
 // # Messages
 //
@@ -172,8 +172,9 @@
 // # End of a broadcast
 //
 // The last proof of a broadcast says that it has ended. A replica reports the end once it holds the last segment, until
-// a later proof shows a broadcast, in any rendition. A viewer who joins an ended replica triggers a directory lookup, because a new broadcast may
-// have started on other servers. For the same reason 404, 410 and an ended playlist need a proof that is younger than
+// a later proof shows a broadcast, in any rendition. A viewer who joins an ended replica triggers a directory lookup,
+// because a new broadcast may have started on other servers.
+// For the same reason 404, 410 and an ended playlist need a proof that is younger than
 // the request, so they take up to timeouts.ProofInterval plus the delay of the path. The origins keep sending proofs
 // until the window has expired, and after that a directory's confirmation that the stream is unknown is one.
 package replica

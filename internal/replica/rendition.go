@@ -18,7 +18,8 @@ func (r *Replica) isSuperseded() bool { return r.selector != "" && r.location.Ge
 // adoptSupersedingLocation starts r if the replica of the default rendition shows that the broadcast lacks r's. A subscriber
 // with an outdated location then learns the new one, and not only that this server has no such replica.
 func (r *Replica) adoptSupersedingLocation(now time.Time) {
-	if newest := r.hub.findNewestLocation(r.stream, r.selector); newest.Stream != "" && newest.SelectRendition(r.selector).GetReplicaKey() != r.key {
+	newest := r.hub.findNewestLocation(r.stream, r.selector)
+	if newest.Stream != "" && newest.SelectRendition(r.selector).GetReplicaKey() != r.key {
 		r.setLocation(newest, now)
 	}
 }
