@@ -41,9 +41,7 @@ type Connection interface {
 
 // Sink receives the content of a Connection.
 type Sink interface {
-	elementary.Sink
-	// DeclareTrack precedes the frames of track, and reports whether the Sink takes them. A protocol with one track of each kind need not call it.
-	DeclareTrack(track elementary.Track) (isUsed bool, err error)
+	elementary.TrackSink
 	// DeclareBitrate passes the sum of the bitrates in the encoder's metadata.
 	DeclareBitrate(bitrateBps int64)
 }

@@ -41,8 +41,8 @@ func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receive
 	r := &receiver{session: s, uploads: uploads, startedAt: time.Now()}
 	r.segmenter = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: timeouts.PartDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
-		StartDelay: s.openDuration,
-		EmitPart:   func(part segmenter.Part) error { return uploads.addPart(ctx, part) },
+		StartDelay: s.openDuration, ReportWarning: s.reportWarning,
+		EmitPart: func(part segmenter.Part) error { return uploads.addPart(ctx, part) },
 	})
 	uploads.listTracks = r.segmenter.ListRenditions
 	return r
@@ -50,7 +50,9 @@ func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receive
 
 // receiveMedia returns nil after a clean stop.
 func (r *receiver) receiveMedia(ctx context.Context) error {
-	r.frameTimer = time.AfterFunc(frameTimeout, func() { r.cancel(fmt.Errorf("%w: no decodable frame for %v", errTimeout, frameTimeout)) })
+	r.frameTimer = time.AfterFunc(frameTimeout, func() {
+		r.cancel(fmt.Errorf("%w: no decodable frame for %v; recent problem: %s", errTimeout, frameTimeout, cmp.Or(r.warnings.describeRecentWarnings(), "none")))
+	})
 	err := RecoverPanic(func() error { return r.connection.ReceiveMedia(r) })
 	if r.frameTimer.Stop(); errors.Is(err, errInternal) || r.segmenterError != nil {
 		return err
@@ -80,18 +82,20 @@ func (r *receiver) takeActivity() bool {
 	return r.hasNewFrame.Swap(false) || (!r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance)
 }
 
-func (r *receiver) MarkLoss() error {
-	if r.hasFrameSinceLoss {
+func (r *receiver) MarkLoss(track elementary.Track, cause string) error {
+	if r.hasFrameSinceLoss && !r.segmenter.IsAwaitingKeyframe() {
 		r.metrics.losses.WithLabelValues(r.protocol).Inc()
 	}
-	r.hasFrameSinceLoss, r.segmenterError = false, r.segmenter.MarkLoss()
+	r.hasFrameSinceLoss, r.segmenterError = false, r.segmenter.MarkLoss(track, cause)
 	return r.segmenterError
 }
 
+func (r *receiver) ReportWarning(cause string) { r.reportWarning(cause) }
+
 func (r *receiver) DeclareTrack(track elementary.Track) (bool, error) {
 	isUsed, err := r.segmenter.DeclareTrack(track)
-	if !isUsed && err == nil && r.rejectionLog.Allow() {
-		r.logger.Warn("a track is ignored, because it starts after the first frame", "is_video", track.IsVideo, "track_id", track.ID)
+	if !isUsed && err == nil {
+		r.reportWarning(fmt.Sprintf("track %d (video: %t) is ignored, because it starts after the first frame", track.ID, track.IsVideo))
 	}
 	return isUsed, err
 }

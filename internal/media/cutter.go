@@ -121,6 +121,11 @@ func (c *cutter) addTrackPacket(source *track, next packet) error {
 		source.unitOffset, source.isInClosedSegment = c.trackEndOffset, false
 	}
 	started, hasFrame := source.addPacket(next)
+	if source.nextHead == nil && len(source.continuations) == 0 {
+		source.frameOffset = source.unitOffset
+	} else if hasFrame {
+		source.unitOffset = min(source.unitOffset, source.frameOffset)
+	}
 	if source.isInClosedSegment {
 		c.closed.Body = append(c.closed.Body, next...)
 		source.isInClosedSegment = !source.isUnitComplete()
@@ -144,7 +149,7 @@ func (c *cutter) addTrackPacket(source *track, next packet) error {
 func (c *cutter) addFrame(source *track, started frame) error {
 	// An encoder whose video input has ended sends its last frames only when it exits.
 	isLate := source.clock.hasTimestamp && subtractTimestamps(started.dts, c.timeline.dts) < -maxFrameTicks
-	usualTicks := source.clock.estimateLastTicks()
+	usualTicks, isFirstOfTrack := source.clock.estimateLastTicks(), !source.clock.hasTimestamp
 	intervalTicks, hasJumped := source.clock.advanceClock(started.dts, started.audioBytes)
 	context := frameContext{reorderTicks: maxReorderTicks, frameTicks: source.clock.estimateLastTicks(), hasNewTracks: c.hasNewTracks}
 	if source != c.main {
@@ -153,8 +158,11 @@ func (c *cutter) addFrame(source *track, started frame) error {
 		} else {
 			source.leadTicks += intervalTicks
 		}
-		if source.unitOffset == noOffset || (c.main != nil && (!source.isPreferredTo(c.main) || isLate) && source.leadTicks <= maxFrameTicks) {
+		if source.unitOffset == noOffset || (c.main != nil && (!source.isPreferredTo(c.main) || (isLate && !hasJumped)) && source.leadTicks <= maxFrameTicks) {
 			return nil
+		}
+		if isFirstOfTrack && c.main != nil && !c.hasNewTracks && convertTicks(subtractTimestamps(started.dts, c.timeline.dts), ClockRate).Abs() > maxTimestampError {
+			c.timeline.dts = started.dts // The clock of this track has another origin.
 		}
 		c.main, context.reorderTicks = source, maxFrameTicks
 	} else if source.kind == kindVideo && started.isKeyframe {
@@ -186,7 +194,7 @@ func (c *cutter) addFrame(source *track, started frame) error {
 	c.closeSegment(offset, decided)
 	c.startParts(started)
 	if started.isKeyframe {
-		c.buffer = append(c.buffer[:source.unitOffset], source.insertParameterSets(c.buffer[source.unitOffset:])...)
+		c.buffer = source.insertParameterSets(c.buffer)
 		c.trackEndOffset = len(c.buffer)
 	} else if !decided.isDiscontinuity {
 		c.reportWarning(fmt.Sprintf("input has no keyframe for %v, so a segment starts without one; set the encoder's keyframe interval to %v",
@@ -218,12 +226,12 @@ func (c *cutter) closeSegment(offset int, decided cut) {
 	c.buffer, c.mapPIDs = c.tables.copyPackets(), c.tables.mapPIDs
 	c.discontinuity, c.hasNewTracks = decided.isDiscontinuity, false
 	for _, source := range c.tracks {
-		source.unitOffset, source.isInClosedSegment = noOffset, !source.isUnitComplete()
+		source.unitOffset, source.frameOffset, source.isInClosedSegment = noOffset, noOffset, !source.isUnitComplete()
 	}
 	isPrefix := true
 	for next := range slices.Chunk(packet(tail), packetSize) {
 		source := c.tracks[next.getPID()]
-		if isPrefix = isPrefix && source == nil; isPrefix && c.tables.byPID[next.getPID()] != nil && len(next.getPayload()) > 0 {
+		if isPrefix = isPrefix && source == nil; isPrefix && c.tables.hasHadTable(next.getPID()) && len(next.getPayload()) > 0 {
 			continue // The latest tables replace it.
 		}
 		if source != nil && next.isUnitStart() {

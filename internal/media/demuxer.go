@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -12,12 +13,15 @@ import (
 	"bitlark.example/bitlark/internal/media/elementary"
 )
 
-// maxPESBytes is the size limit of one frame in a Demuxer.
-const maxPESBytes = 8 << 20
+const (
+	// maxVideoHoldTicks is how far the audio may advance alone before the last picture is written without its successor.
+	maxVideoHoldTicks = ClockRate
+	paddingStreamID   = 0xBE
+)
 
-// Demuxer converts MPEG-TS to the frames of its first video and its first audio track.
+// Demuxer converts MPEG-TS to the frames of one video and one audio track of a program.
 type Demuxer struct {
-	sink    elementary.Sink
+	sink    elementary.TrackSink
 	tables  *programTables
 	tracks  [kindVideo + 1]*pesTrack
 	partial []byte // The start of a transport packet.
@@ -27,21 +31,33 @@ type Demuxer struct {
 	position int64
 }
 
-// pesTrack assembles the PES packets of one PID.
+// pesTrack follows the PES packets of one PID. They need not be aligned with frames.
 type pesTrack struct {
-	pid     uint16
-	format  trackFormat
-	parser  elementary.Parser
+	pid    uint16
+	name   elementary.Track
+	format trackFormat
+	// parser is nil for an unsupported format.
+	parser  elementary.StreamParser
 	counter continuityCounter
-	// data is the current PES packet. It is empty while the track waits for the start of one.
+	// position is the latest decode timestamp, without wraps.
+	position int64
+	// otherTicks is how far the other track has advanced since the latest packet of this one.
+	otherTicks int64
+
+	// The fields below describe the current PES packet. isInPacket is false while the track waits for the start of one.
+	isInPacket bool
+	// data has the bytes that the parser has not had. It starts with the header, unless hasPassedHeader.
 	data                []byte
+	hasPassedHeader     bool
 	hasRandomAccessFlag bool
+	// totalBytes is 0 if the packet ends only where the next begins.
+	receivedBytes, totalBytes int
 	// endsWithStuffing is true if the latest transport packet was not full, which multiplexers allow only at the end of data.
 	endsWithStuffing bool
 }
 
 // NewDemuxer returns a Demuxer that writes to sink.
-func NewDemuxer(sink elementary.Sink) *Demuxer {
+func NewDemuxer(sink elementary.TrackSink) *Demuxer {
 	return &Demuxer{sink: sink, tables: newProgramTables()}
 }
 
@@ -54,7 +70,7 @@ func (d *Demuxer) WriteInput(input []byte) (err error) {
 			if d.skippedBytes += len(skipped); d.skippedBytes > maxSkippedBytes {
 				return fmt.Errorf("input has %d bytes outside transport packets, expected MPEG-TS (ffmpeg: -f mpegts)", d.skippedBytes)
 			}
-			input, err = input[len(skipped):], d.MarkLoss()
+			input, err = input[len(skipped):], d.markAllTracks("input has bytes outside transport packets")
 		case len(d.partial) == 0 && len(input) >= packetSize:
 			input, err = input[packetSize:], d.addPacket(input[:packetSize])
 		default:
@@ -70,25 +86,42 @@ func (d *Demuxer) WriteInput(input []byte) (err error) {
 }
 
 // MarkLoss reports that bytes are missing before the next input. It discards the incomplete frames.
-func (d *Demuxer) MarkLoss() error {
+func (d *Demuxer) MarkLoss() error { return d.markAllTracks("packets are lost in the network") }
+
+func (d *Demuxer) markAllTracks(cause string) error {
 	d.partial = d.partial[:0]
 	for _, source := range d.tracks {
-		if source != nil {
-			source.data, source.counter = source.data[:0], continuityCounter{}
+		if source == nil {
+			continue
+		}
+		source.counter = continuityCounter{}
+		if err := d.markTrack(source, cause); err != nil {
+			return err
 		}
 	}
-	if audio := d.tracks[kindAudio]; audio != nil { // Its parser may have the start of a frame.
-		audio.parser = newTransportParser(audio.format)
+	return nil
+}
+
+func (d *Demuxer) markTrack(source *pesTrack, cause string) error {
+	if source.isInPacket = false; source.parser == nil {
+		return nil
 	}
-	return d.sink.MarkLoss()
+	if err := source.parser.EndInput(false, d.sink); err != nil {
+		return err
+	}
+	return d.sink.MarkLoss(source.name, cause)
 }
 
 // Flush writes the last video frame, if that is complete.
 func (d *Demuxer) Flush() error {
-	if video := d.tracks[kindVideo]; video != nil && video.endsWithStuffing {
-		return d.finishPES(video)
+	if video := d.tracks[kindVideo]; video != nil && video.parser != nil {
+		return video.parser.EndInput(video.isPacketComplete(), d.sink)
 	}
 	return nil
+}
+
+func (t *pesTrack) isPacketComplete() bool {
+	return t.isInPacket && t.receivedBytes >= t.totalBytes && (t.totalBytes > 0 || t.endsWithStuffing)
 }
 
 func (d *Demuxer) addPacket(next packet) error {
@@ -106,38 +139,59 @@ func (d *Demuxer) addPacket(next packet) error {
 	return nil
 }
 
-// selectTracks takes the supported track with the lowest PID of each kind. It fails if a kind has only other tracks.
+// selectTracks takes the supported track with the lowest PID of each kind, or else an unsupported one. The audio belongs
+// to the program of the video.
 func (d *Demuxer) selectTracks() error {
-	formats, previous := d.tables.listFormats(), d.tracks
-	clear(d.tracks[:])
-	for _, pid := range slices.Sorted(maps.Keys(formats)) {
-		format, kind := formats[pid], kindAudio
-		if format.streamType.IsVideo() {
-			kind = kindVideo
-		} else if !format.streamType.IsAudio() && !format.isPrivateAudio {
-			continue
-		}
-		if d.tracks[kind] != nil && d.tracks[kind].parser != nil {
-			continue
-		}
-		if d.tracks[kind] = previous[kind]; previous[kind] == nil || previous[kind].pid != pid || previous[kind].format != format {
-			d.tracks[kind] = &pesTrack{pid: pid, format: format, parser: newTransportParser(format)}
+	formats, trackCount := d.tables.listFormats(), 0
+	for _, format := range formats {
+		if format.getKind() != kindData {
+			trackCount++
 		}
 	}
-	for _, source := range d.tracks {
-		if source != nil && source.parser == nil {
-			return fmt.Errorf("MPEG-TS track %#x has the stream type %#02x (%v): %w",
-				source.pid, uint8(source.format.streamType), source.format.streamType, elementary.ErrUnsupportedCodec)
+	for _, kind := range []trackKind{kindVideo, kindAudio} {
+		selected, previous := selectTrack(formats, kind), d.tracks[kind]
+		if selected != nil {
+			trackCount, formats = trackCount-1, d.tables.findProgram(selected.pid)
 		}
+		if selected != nil && previous != nil && selected.pid == previous.pid && selected.format == previous.format {
+			continue
+		}
+		if kind == kindVideo {
+			if err := d.Flush(); err != nil {
+				return err
+			}
+		}
+		if d.tracks[kind] = selected; selected != nil {
+			selected.position = d.position
+			if _, err := d.sink.DeclareTrack(selected.name); err != nil {
+				return err
+			}
+		}
+	}
+	if trackCount > 0 {
+		d.sink.ReportWarning(fmt.Sprintf("%d further tracks of MPEG-TS are ignored, because SRT carries one of video and one of audio", trackCount))
 	}
 	return nil
 }
 
+func selectTrack(formats map[uint16]trackFormat, kind trackKind) (selected *pesTrack) {
+	for _, pid := range slices.Sorted(maps.Keys(formats)) {
+		if format := formats[pid]; format.getKind() == kind {
+			candidate := &pesTrack{pid: pid, name: elementary.Track{IsVideo: kind == kindVideo}, format: format, parser: newTransportParser(format)}
+			if candidate.parser != nil {
+				return candidate
+			}
+			selected = cmp.Or(selected, candidate)
+		}
+	}
+	return selected
+}
+
 // newTransportParser returns nil for an unsupported format.
-func newTransportParser(format trackFormat) elementary.Parser {
+func newTransportParser(format trackFormat) elementary.StreamParser {
 	switch format.streamType {
 	case astits.StreamTypeH264Video, astits.StreamTypeH265Video:
-		return &elementary.NALParser{IsAnnexB: true, IsHEVC: format.streamType == astits.StreamTypeH265Video}
+		return elementary.NewByteStreamParser(format.streamType == astits.StreamTypeH265Video)
 	case astits.StreamTypeAACAudio:
 		return elementary.NewADTSParser()
 	case astits.StreamTypeMPEG1Audio, astits.StreamTypeMPEG2Audio:
@@ -152,53 +206,83 @@ func newTransportParser(format trackFormat) elementary.Parser {
 }
 
 func (d *Demuxer) addTrackPacket(source *pesTrack, next packet) error {
-	switch source.counter.checkPacket(next) {
-	case packetRepeats:
-		return nil
-	case packetFollowsLoss:
-		if err := d.MarkLoss(); err != nil {
-			return err
-		}
-		source.counter.checkPacket(next)
-	}
 	payload := next.getPayload()
-	if next.isUnitStart() {
-		if err := d.finishPES(source); err != nil {
-			return err
+	if source.parser == nil { // Subtitles and cues in sections share stream types with audio.
+		if next.isUnitStart() && bytes.HasPrefix(payload, []byte(startCode)) {
+			return fmt.Errorf("MPEG-TS track %#x has the stream type %#02x (%v): %w",
+				source.pid, uint8(source.format.streamType), source.format.streamType, elementary.ErrUnsupportedCodec)
 		}
-		source.hasRandomAccessFlag = next.hasRandomAccessFlag()
-	} else if len(source.data) == 0 {
 		return nil
 	}
-	source.data, source.endsWithStuffing = append(source.data, payload...), next.hasStuffing()
-	if len(source.data) > maxPESBytes {
-		return fmt.Errorf("MPEG-TS track %#x has a frame of over %d bytes", source.pid, maxPESBytes)
+	continuity := source.counter.checkPacket(next)
+	if continuity == packetRepeats {
+		return nil
 	}
-	if len(source.data) >= pesLengthEnd {
-		if length := int(binary.BigEndian.Uint16(source.data[pesLengthEnd-2:])); length > 0 && len(source.data) >= pesLengthEnd+length {
-			source.data = source.data[:pesLengthEnd+length]
-			return d.finishPES(source)
+	if continuity == packetFollowsLoss || (next.isUnitStart() && source.isInPacket && (source.receivedBytes < source.totalBytes || !source.hasPassedHeader)) {
+		if err := d.markTrack(source, "a track of MPEG-TS lacks transport packets"); err != nil {
+			return err
 		}
 	}
-	return nil
+	if next.isUnitStart() {
+		source.isInPacket, source.hasPassedHeader, source.hasRandomAccessFlag = true, false, next.hasRandomAccessFlag()
+		source.data, source.receivedBytes, source.totalBytes = source.data[:0], 0, 0
+	} else if !source.isInPacket {
+		return nil
+	}
+	source.data, source.receivedBytes = append(source.data, payload...), source.receivedBytes+len(payload)
+	source.endsWithStuffing, source.otherTicks = next.hasStuffing(), 0
+	return d.parseData(source)
 }
 
-func (d *Demuxer) finishPES(source *pesTrack) error {
-	data := source.data
-	if source.data = data[:0]; len(data) == 0 {
+// parseData passes the bytes after the PES header to the parser as they arrive. The PES length does not end them, because
+// multiplexers let that of large video overflow.
+func (d *Demuxer) parseData(source *pesTrack) error {
+	if source.hasPassedHeader {
+		return d.passData(source, elementary.Payload{IsUntimed: true})
+	}
+	head := source.data
+	switch {
+	case len(head) < pesLengthEnd:
+		return nil
+	case !bytes.HasPrefix(head, []byte(startCode)):
+		return d.markTrack(source, "a track of MPEG-TS has a malformed or scrambled PES packet")
+	case head[len(startCode)] == paddingStreamID:
+		source.isInPacket = false
+		return nil
+	case len(head) < pesFixedHeaderSize || len(head) < pesFixedHeaderSize+int(head[8]):
 		return nil
 	}
-	if len(data) < pesFixedHeaderSize || !bytes.HasPrefix(data, []byte(startCode)) || len(data) < pesFixedHeaderSize+int(data[8]) ||
-		len(data) < pesLengthEnd+int(binary.BigEndian.Uint16(data[pesLengthEnd-2:])) {
-		return d.MarkLoss()
+	if length := int(binary.BigEndian.Uint16(head[pesLengthEnd-2:])); length > 0 {
+		source.totalBytes = pesLengthEnd + length
 	}
-	pts, dts, hasTimestamps := parseTimestamps(data)
+	pts, dts, hasTimestamps := parseTimestamps(head)
+	source.data, source.hasPassedHeader, d.skippedBytes = head[:copy(head, head[pesFixedHeaderSize+int(head[8]):])], true, 0
 	if !hasTimestamps {
-		return fmt.Errorf("MPEG-TS track %#x has a PES packet without a timestamp, expected one on each", source.pid)
+		return d.passData(source, elementary.Payload{IsUntimed: true})
 	}
-	d.position, d.skippedBytes = d.position+subtractTimestamps(dts, d.position), 0
-	return source.parser.ParsePayload(elementary.Payload{
-		Data: data[pesFixedHeaderSize+int(data[8]):], HasKeyframeFlag: source.hasRandomAccessFlag,
-		DTS: convertTicks(d.position, ClockRate), PTS: convertTicks(d.position+subtractTimestamps(pts, dts), ClockRate),
-	}, d.sink)
+	intervalTicks := subtractTimestamps(dts, source.position)
+	source.position += intervalTicks
+	d.position = source.position
+	// A picture would otherwise stay in its parser for a whole pause of the video.
+	if video := d.tracks[kindVideo]; video != nil && video != source && video.isPacketComplete() && intervalTicks > 0 && intervalTicks < maxVideoHoldTicks {
+		if video.otherTicks += intervalTicks; video.otherTicks > maxVideoHoldTicks {
+			if err := d.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return d.passData(source, elementary.Payload{
+		HasKeyframeFlag: source.hasRandomAccessFlag,
+		DTS:             convertTicks(source.position, ClockRate), PTS: convertTicks(source.position+subtractTimestamps(pts, dts), ClockRate),
+	})
+}
+
+// passData omits the stuffing bytes with which some multiplexers fill the last transport packet after the PES length.
+func (d *Demuxer) passData(source *pesTrack, payload elementary.Payload) error {
+	payload.Data, source.data = source.data, source.data[:0]
+	if end := len(payload.Data) + source.totalBytes - source.receivedBytes; source.totalBytes > 0 && end >= 0 && end < len(payload.Data) &&
+		bytes.Count(payload.Data[end:], []byte{0xFF}) == len(payload.Data)-end {
+		payload.Data = payload.Data[:end]
+	}
+	return source.parser.ParsePayload(payload, d.sink)
 }

@@ -19,6 +19,7 @@ type Format struct {
 // InspectFormat returns the Format of an MPEG-TS segment, or of an MP4 segment that starts with its initialization
 // section. It returns the zero value for any other body. It reads only headers, in linear time.
 func InspectFormat(body []byte) Format {
+	defer recoverParser(nil)
 	var format Format
 	if initialization, _, isMP4 := SplitMP4(body); !isMP4 {
 		format.addMPEGTSTracks(body)

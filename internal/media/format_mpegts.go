@@ -1,7 +1,6 @@
 package media
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -60,9 +59,7 @@ func readTrackFormats(body []byte) map[uint16]trackFormat {
 		}
 	}
 	formats := tables.listFormats()
-	maps.DeleteFunc(formats, func(_ uint16, format trackFormat) bool {
-		return !format.streamType.IsVideo() && !format.streamType.IsAudio() && !format.isPrivateAudio
-	})
+	maps.DeleteFunc(formats, func(_ uint16, format trackFormat) bool { return format.getKind() == kindData })
 	return formats
 }
 
@@ -71,26 +68,19 @@ func (t *track) identifyCodec() (codec string, width, height int) {
 	switch {
 	case t.format.streamType == astits.StreamTypeH264Video:
 		var parameters h264.SPS
-		if unit := t.getParameterSet(byte(h264.NALUTypeSPS)); parameters.Unmarshal(unit) == nil {
+		if unit := t.scanner.sets.GetLatestSPS(); parameters.Unmarshal(unit) == nil {
 			return formatH264Codec("avc1", unit), parameters.Width(), parameters.Height()
 		}
 	case t.format.streamType == astits.StreamTypeH265Video:
 		const profileOffset = 3
 		var parameters h265.SPS
-		if unit := t.getParameterSet(byte(h265.NALUType_SPS_NUT)); parameters.Unmarshal(unit) == nil {
+		if unit := t.scanner.sets.GetLatestSPS(); parameters.Unmarshal(unit) == nil {
 			return formatH265Codec("hvc1", skipBytes(h264.EmulationPreventionRemove(unit), profileOffset)), parameters.Width(), parameters.Height()
 		}
 	case t.kind == kindAudio && len(t.head) >= pesFixedHeaderSize:
 		return identifyAudioCodec(readPadded(t.head, pesFixedHeaderSize+int(t.head[pesFixedHeaderSize-1]), audioHeaderSize)), 0, 0
 	}
 	return unknownCodec, 0, 0
-}
-
-// getParameterSet returns the first NAL unit of unitType without its start code, or nil.
-func (t *track) getParameterSet(unitType byte) []byte {
-	separator := []byte("\x00" + startCode)
-	unit, _, _ := bytes.Cut(bytes.TrimPrefix(t.scanner.parameterSets[unitType], separator), separator)
-	return unit
 }
 
 // identifyAudioCodec uses the sync word of a frame, because one stream type covers several codecs.

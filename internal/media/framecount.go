@@ -13,6 +13,7 @@ type FrameCount struct {
 
 // CountVideoFrames takes the same bodies as InspectFormat. It reads only headers, in linear time.
 func CountVideoFrames(body []byte) (count FrameCount) {
+	defer recoverParser(nil)
 	initialization, fragments, isMP4 := SplitMP4(body)
 	if !isMP4 {
 		return countTransportFrames(body[:len(body)/packetSize*packetSize])

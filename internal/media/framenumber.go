@@ -23,7 +23,7 @@ func (n *frameNumbers) skipsNumber(source *track) bool {
 	if source.format.streamType != astits.StreamTypeH264Video {
 		return false
 	}
-	if encoded := source.getParameterSet(byte(h264.NALUTypeSPS)); len(source.scanner.setTypes) > 0 && !bytes.Equal(encoded, n.encodedSet) {
+	if encoded := source.scanner.sets.GetLatestSPS(); source.scanner.setCount > 0 && !bytes.Equal(encoded, n.encodedSet) {
 		var set h264.SPS
 		if *n = (frameNumbers{encodedSet: bytes.Clone(encoded)}); set.Unmarshal(encoded) == nil && !set.GapsInFrameNumValueAllowedFlag && !set.SeparateColourPlaneFlag {
 			n.bitCount = int(min(set.Log2MaxFrameNumMinus4, 12)) + 4
@@ -42,6 +42,9 @@ func (n *frameNumbers) skipsNumber(source *track) bool {
 	number, mask := bits.ReadBitsUnsafe(header, &position, n.bitCount), uint64(1)<<n.bitCount-1
 	if n.previous = new(number); unit[0]&0x60 == 0 {
 		*n.previous = (number - 1) & mask
+	}
+	if len(source.continuations) > 0 { // The last of them can have the start of the next picture.
+		n.previous = nil
 	}
 	return previous != nil && h264.NALUType(unit[0]&0x1F) != h264.NALUTypeIDR && (number-*previous)&mask > 1
 }

@@ -2,20 +2,19 @@ package media
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"bitlark.example/bitlark/internal/media/elementary"
 )
 
 // unitPrefixSize is the number of bytes after a start code that determine a unitRole.
 const unitPrefixSize = 3
 
-// maxParameterSetBytes bounds, for each NAL unit type, what is copied into each later keyframe.
-// Usual parameter sets have less than 100 bytes.
-const maxParameterSetBytes = 8 << 10
+// maxFrameSetCount bounds the parameter sets of one frame that are compared with the stored ones.
+const maxFrameSetCount = 512
 
 // unitRole is the meaning, for a cut, of the data from one start code to the next.
 type unitRole int
@@ -34,8 +33,7 @@ const (
 // keyframeScanner finds the keyframes of one video track, and remembers its parameter sets.
 type keyframeScanner struct {
 	frameScan
-	// parameterSets has, for each NAL unit type, the units of the latest frame with that type, with start codes.
-	parameterSets map[byte][]byte
+	sets elementary.ParameterSets
 }
 
 // frameScan is the state of the search for the first picture of a PES packet. Offsets are in that packet.
@@ -44,8 +42,7 @@ type frameScan struct {
 	insertionOffset int // Where the frame's parameter sets belong, or 0 if that is not known yet.
 	// setOffset is the start of a parameter set whose end has not been found, or 0.
 	setOffset        int
-	setType          byte   // Of the set at setOffset.
-	setTypes         []byte // Without duplicates.
+	frameSets        [][]byte // Without start codes.
 	setCount         int
 	hasRecoveryPoint bool
 }
@@ -54,12 +51,12 @@ type frameScan struct {
 // the end of the previous frame. The random access flag decides alone only for an unknown codec,
 // because multiplexers omit it.
 func (s *keyframeScanner) scanFrame(streamType astits.StreamType, head []byte, headerSize int, hasRandomAccessFlag bool) (isKeyframe, isKnown bool) {
-	var classifyUnit func(prefix []byte) (unitRole, byte)
+	var classifyUnit func(prefix []byte) unitRole
 	switch streamType {
 	case astits.StreamTypeH264Video:
 		classifyUnit = classifyH264Unit
 	case astits.StreamTypeH265Video:
-		classifyUnit = classifyH265Unit
+		classifyUnit, s.sets.IsHEVC = classifyH265Unit, true
 	case astits.StreamTypeMPEG1Video, astits.StreamTypeMPEG2Video:
 		classifyUnit = classifyMPEG2Unit
 	default:
@@ -71,17 +68,13 @@ func (s *keyframeScanner) scanFrame(streamType astits.StreamType, head []byte, h
 			continue
 		}
 		s.finishUnit(head[:s.nextOffset])
-		role, unitType := classifyUnit(unit)
+		role := classifyUnit(unit)
 		if role != roleOther && s.insertionOffset == 0 {
 			s.insertionOffset = s.nextOffset
 		}
 		switch role {
 		case roleParameterSet:
-			if !slices.Contains(s.setTypes, unitType) {
-				delete(s.parameterSets, unitType)
-				s.setTypes = append(s.setTypes, unitType)
-			}
-			s.setOffset, s.setType, s.setCount = s.nextOffset, unitType, s.setCount+1
+			s.setOffset, s.setCount = s.nextOffset, s.setCount+1
 		case roleRecoveryPoint:
 			s.hasRecoveryPoint = true
 		case rolePicture, roleKeyPicture:
@@ -96,30 +89,31 @@ func (s *keyframeScanner) finishUnit(head []byte) {
 	if s.setOffset == 0 {
 		return
 	}
-	if s.parameterSets == nil {
-		s.parameterSets = make(map[byte][]byte)
-	}
-	if unit := bytes.TrimRight(head[s.setOffset:], "\x00"); len(s.parameterSets[s.setType])+len(unit) < maxParameterSetBytes {
-		s.parameterSets[s.setType] = append(append(s.parameterSets[s.setType], 0), unit...)
+	// A set beyond the bounds stays in the stream, but no later keyframe gets a copy.
+	if unit := bytes.TrimRight(head[s.setOffset+len(startCode):], "\x00"); len(unit) > 0 && s.sets.StoreUnit(unit) == nil && len(s.frameSets) < maxFrameSetCount {
+		s.frameSets = append(s.frameSets, unit)
 	}
 	s.setOffset = 0
 }
 
-// encodeMissingSets returns nil if the frame has each type of parameter set. Otherwise it returns
-// all of them, because each refers to one of a lower type.
-func (s *keyframeScanner) encodeMissingSets() (sets []byte) {
-	isComplete := true
-	for _, unitType := range slices.Sorted(maps.Keys(s.parameterSets)) {
-		isComplete = isComplete && slices.Contains(s.setTypes, unitType)
-		sets = append(sets, s.parameterSets[unitType]...)
-	}
-	if isComplete {
+// encodeMissingSets takes the head in which scanFrame has found a keyframe. It returns the parameter sets that
+// must precede the frame's own, with start codes.
+func (s *keyframeScanner) encodeMissingSets(head []byte) (encoded []byte) {
+	if s.insertionOffset == 0 {
 		return nil
 	}
-	return sets
+	slice := head[s.nextOffset+len(startCode):]
+	units := s.sets.ListMissingSets(s.frameSets, slice)
+	if units != nil { // A later keyframe of the segment may activate the others.
+		units = append(s.sets.ListInactiveSets(slice), units...)
+	}
+	for _, unit := range units {
+		encoded = append(append(encoded, "\x00"+startCode...), unit...)
+	}
+	return encoded
 }
 
-func classifyH264Unit(prefix []byte) (unitRole, byte) {
+func classifyH264Unit(prefix []byte) unitRole {
 	const recoveryPointPayloadType = 6
 	unitType, role := h264.NALUType(prefix[0]&0x1F), roleOther
 	switch isFirstSlice := prefix[1]&0x80 != 0; {
@@ -134,10 +128,10 @@ func classifyH264Unit(prefix []byte) (unitRole, byte) {
 	case unitType == h264.NALUTypeNonIDR && isFirstSlice:
 		role = rolePicture
 	}
-	return role, byte(unitType)
+	return role
 }
 
-func classifyH265Unit(prefix []byte) (unitRole, byte) {
+func classifyH265Unit(prefix []byte) unitRole {
 	unitType, role := h265.NALUType(prefix[0]>>1&0x3F), roleOther
 	switch isFirstSlice := prefix[2]&0x80 != 0; {
 	case unitType >= h265.NALUType_VPS_NUT && unitType <= h265.NALUType_PPS_NUT:
@@ -149,16 +143,16 @@ func classifyH265Unit(prefix []byte) (unitRole, byte) {
 	case unitType <= h265.NALUType_CRA_NUT && isFirstSlice:
 		role = roleKeyPicture
 	}
-	return role, byte(unitType)
+	return role
 }
 
-func classifyMPEG2Unit(prefix []byte) (unitRole, byte) {
+func classifyMPEG2Unit(prefix []byte) unitRole {
 	const pictureCode, sequenceHeaderCode = 0x00, 0xB3
 	switch prefix[0] {
 	case pictureCode:
-		return rolePicture, prefix[0]
+		return rolePicture
 	case sequenceHeaderCode:
-		return roleRecoveryPoint, prefix[0]
+		return roleRecoveryPoint
 	}
-	return roleOther, prefix[0]
+	return roleOther
 }

@@ -15,6 +15,7 @@ const boxHeaderSize = 8
 // SplitMP4 separates the initialization section of a fragmented MP4 file, which ends with the
 // moov box, from its fragments. Either may be empty. isMP4 is false for any other data.
 func SplitMP4(file []byte) (initialization, fragments []byte, isMP4 bool) {
+	defer recoverParser(nil)
 	offset := 0
 	for boxType, content := range iterateBoxes(file) {
 		offset += boxHeaderSize + len(content)
@@ -56,7 +57,8 @@ func findBox(data []byte, boxTypes ...string) []byte {
 
 // MeasureMP4 returns the Timing of the first video track of fragments, or of the first track if
 // there is no video. It takes linear time, and its allocation does not depend on a declared count.
-func MeasureMP4(initialization, fragments []byte) (Timing, error) {
+func MeasureMP4(initialization, fragments []byte) (_ Timing, err error) {
+	defer recoverParser(&err)
 	track := findMainTrack(initialization)
 	trackID, timeScale := readWordAfterTimes(findBox(track, "tkhd")), int64(readWordAfterTimes(findBox(track, "mdia", "mdhd")))
 	if timeScale == 0 {
@@ -73,6 +75,7 @@ func MeasureMP4(initialization, fragments []byte) (Timing, error) {
 // ReadFragmentNumber returns the sequence number of the first of fragments, or 0 if it has none.
 // Each ffmpeg process counts its fragments from 1.
 func ReadFragmentNumber(fragments []byte) uint32 {
+	defer recoverParser(nil)
 	return readWord(findBox(fragments, "moof", "mfhd"), 1)
 }
 

@@ -13,6 +13,7 @@ func IsMPEGTS(segment []byte) bool {
 // ReadSegmentIndex returns the presentation times in the first sidx box of fragments, which needs no
 // initialization section. It returns zero unless that box has one reference, as ffmpeg's do.
 func ReadSegmentIndex(fragments []byte) Timing {
+	defer recoverParser(nil)
 	index := findBox(fragments, "sidx")
 	timeScale, startTicks, countPosition := int64(readWord(index, 2)), int64(readWord(index, 3)), 5
 	if version := readWord(index, 0) >> 24; version == 1 {

@@ -13,15 +13,22 @@ import (
 const (
 	patPID            = 0
 	sectionHeaderSize = 3
-	// maxProgramCount bounds the programs of one PID, which are merged after each change of a PMT.
-	// It is the number that one section of a PAT can list.
+	// maxProgramCount is the number that one section of a PAT can list.
 	maxProgramCount = 253
+	// maxEntryCount bounds the programs and tracks of all PMTs together, which are merged after each change of one.
+	maxEntryCount = 512
+	// maxSectionPackets bounds an incomplete section. The longest PAT or PMT needs 6 packets.
+	maxSectionPackets = 32
 )
 
 // programTables follows the program association table (PAT) and the program map tables (PMT).
 type programTables struct {
-	byPID   map[uint16]*table
-	mapPIDs []uint16 // Listed by the latest PAT.
+	byPID   map[uint16]*table // Of the PAT and of mapPIDs.
+	mapPIDs []uint16          // Listed by the latest PAT.
+	// entryCount is the number of programs and tracks in byPID.
+	entryCount int
+	// nextCounters has the continuity counter of the next output packet of each PID that has ever had a table.
+	nextCounters map[uint16]byte
 }
 
 // table is the state of the PID of a PAT or PMT.
@@ -32,8 +39,6 @@ type table struct {
 	section []byte // The content of latest.
 	// formats has the tracks of each program number, by PID.
 	formats map[uint16]map[uint16]trackFormat
-	// nextCounter is the continuity counter of the next packet of the output.
-	nextCounter byte
 }
 
 // trackFormat is what a PMT says of one track.
@@ -41,17 +46,24 @@ type trackFormat struct {
 	streamType astits.StreamType
 	// isPrivateAudio marks audio whose PES stream ID is also that of subtitles and data.
 	isPrivateAudio bool
-	// privateCodec is "AC-3", "Opus" (mono or stereo) or "".
+	// privateCodec is "AC-3", "Opus" (mono or stereo), "AV1" or "".
 	privateCodec string
 }
 
-func newProgramTables() *programTables {
-	return &programTables{byPID: map[uint16]*table{patPID: {}}}
+func (f trackFormat) getKind() trackKind {
+	if f.streamType.IsVideo() || f.privateCodec == "AV1" {
+		return kindVideo
+	} else if f.streamType.IsAudio() || f.isPrivateAudio {
+		return kindAudio
+	}
+	return kindData
 }
 
-func (t *programTables) isTablePID(pid uint16) bool {
-	return pid == patPID || slices.Contains(t.mapPIDs, pid)
+func newProgramTables() *programTables {
+	return &programTables{byPID: map[uint16]*table{patPID: {}}, nextCounters: map[uint16]byte{patPID: 0}}
 }
+
+func (t *programTables) isTablePID(pid uint16) bool { return t.byPID[pid] != nil }
 
 // addPacket takes a packet of a table PID. It returns the packets of a section once that is
 // complete, so that no cut divides one. hasChanged is true for a valid section with new content.
@@ -63,6 +75,10 @@ func (t *programTables) addPacket(next packet) (packets []byte, hasChanged bool)
 		return next, false
 	}
 	current.partial, current.payload = append(current.partial, next...), append(current.payload, next.getPayload()...)
+	if len(current.partial) > maxSectionPackets*packetSize {
+		packets, current.partial, current.payload = current.partial, nil, nil
+		return packets, false
+	}
 	section := current.payload[min(1+int(current.payload[0]), len(current.payload)):]
 	if len(section) < sectionHeaderSize {
 		return nil, false
@@ -105,37 +121,74 @@ func (t *programTables) parseSection(pid uint16, packets []byte) bool {
 			t.setPrograms(data.PAT.Programs)
 			return true
 		case data.PMT != nil && pid != patPID:
-			formats := make(map[uint16]trackFormat)
-			for _, stream := range data.PMT.ElementaryStreams {
-				formats[stream.ElementaryPID] = trackFormat{streamType: stream.StreamType, isPrivateAudio: isPrivateAudio(stream), privateCodec: identifyPrivateCodec(stream)}
-			}
-			if programs := t.byPID[pid].formats; len(programs) < maxProgramCount || programs[data.PMT.ProgramNumber] != nil {
-				programs[data.PMT.ProgramNumber] = formats
-			}
+			t.setTracks(t.byPID[pid], data.PMT)
 			return true
 		}
 	}
 }
 
+// setTracks ignores the programs and tracks beyond maxEntryCount.
+func (t *programTables) setTracks(current *table, program *astits.PMTData) {
+	t.removeProgram(current, program.ProgramNumber)
+	if t.entryCount == maxEntryCount {
+		return
+	}
+	formats, isBluRay := make(map[uint16]trackFormat), hasRegistration(program.ProgramDescriptors, "HDMV")
+	for _, stream := range program.ElementaryStreams[:min(len(program.ElementaryStreams), maxEntryCount-t.entryCount-1)] {
+		formats[stream.ElementaryPID] = trackFormat{streamType: stream.StreamType, isPrivateAudio: isPrivateAudio(stream, isBluRay), privateCodec: identifyPrivateCodec(stream)}
+	}
+	current.formats[program.ProgramNumber], t.entryCount = formats, t.entryCount+1+len(formats)
+}
+
+func (t *programTables) removeProgram(current *table, number uint16) {
+	if formats, isKnown := current.formats[number]; isKnown {
+		t.entryCount -= 1 + len(formats)
+		delete(current.formats, number)
+	}
+}
+
 // setPrograms keeps the PMT of each program that remains on its PID.
 func (t *programTables) setPrograms(programs []*astits.PATProgram) {
-	t.mapPIDs = nil
-	for _, program := range programs {
+	previous, listed := t.byPID, make(map[astits.PATProgram]bool)
+	t.byPID, t.mapPIDs = map[uint16]*table{patPID: previous[patPID]}, nil
+	for _, program := range programs[:min(len(programs), maxProgramCount)] {
+		listed[*program] = true
 		if pid := program.ProgramMapID; program.ProgramNumber != 0 && !t.isTablePID(pid) { // Number 0 is the network table.
 			t.mapPIDs = append(t.mapPIDs, pid)
-			if t.byPID[pid] == nil {
+			if t.byPID[pid] = previous[pid]; previous[pid] == nil {
 				t.byPID[pid] = &table{formats: make(map[uint16]map[uint16]trackFormat)}
+			}
+			if !t.hasHadTable(pid) {
+				t.nextCounters[pid] = 0
 			}
 		}
 	}
-	for pid, current := range t.byPID {
+	for pid, current := range previous {
 		for number := range current.formats {
-			if !slices.ContainsFunc(programs, func(p *astits.PATProgram) bool { return p.ProgramMapID == pid && p.ProgramNumber == number }) {
-				delete(current.formats, number)
+			if !t.isTablePID(pid) || !listed[astits.PATProgram{ProgramMapID: pid, ProgramNumber: number}] {
+				t.removeProgram(current, number)
 				current.latest, current.section = nil, nil
 			}
 		}
 	}
+}
+
+func (t *programTables) hasHadTable(pid uint16) bool {
+	_, isKnown := t.nextCounters[pid]
+	return isKnown
+}
+
+// findProgram returns the tracks of the first program that has the track pid, by PID.
+func (t *programTables) findProgram(pid uint16) map[uint16]trackFormat {
+	for _, mapPID := range t.mapPIDs {
+		programs := t.byPID[mapPID].formats
+		for _, number := range slices.Sorted(maps.Keys(programs)) {
+			if _, hasTrack := programs[number][pid]; hasTrack {
+				return programs[number]
+			}
+		}
+	}
+	return nil
 }
 
 // listFormats returns the tracks of all programs, by PID.
@@ -164,31 +217,39 @@ func (t *programTables) renumberPackets(body []byte, mapPIDs []uint16) {
 	for next := range slices.Chunk(packet(body), packetSize) {
 		if pid := next.getPID(); pid == patPID || slices.Contains(mapPIDs, pid) {
 			if len(next.getPayload()) > 0 {
-				t.byPID[pid].nextCounter++
+				t.nextCounters[pid]++
 			}
-			next.setCounter(t.byPID[pid].nextCounter - 1)
+			next.setCounter(t.nextCounters[pid] - 1)
 		}
 	}
 }
 
-func isPrivateAudio(stream *astits.PMTElementaryStream) bool {
-	// ATSC and Blu-ray assign these stream types to PCM, AC-3, DTS, TrueHD and E-AC-3.
+func hasRegistration(descriptors []*astits.Descriptor, identifiers ...string) bool {
+	return slices.ContainsFunc(descriptors, func(descriptor *astits.Descriptor) bool {
+		return descriptor.Registration != nil && slices.Contains(identifiers, string(binary.BigEndian.AppendUint32(nil, descriptor.Registration.FormatIdentifier)))
+	})
+}
+
+func isPrivateAudio(stream *astits.PMTElementaryStream, isBluRay bool) bool {
+	// ATSC and Blu-ray assign these stream types to PCM, AC-3, DTS, TrueHD and E-AC-3. Outside Blu-ray, one is that of cues.
 	const firstAudioType, lastAudioType = 0x80, 0x87
 	const tagDTS, tagAAC = 0x7B, 0x7C
 	if stream.StreamType >= firstAudioType && stream.StreamType <= lastAudioType {
-		return true
+		return isBluRay || stream.StreamType != astits.StreamTypeSCTE35
 	}
-	return slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
-		if descriptor.Registration != nil {
-			identifier := string(binary.BigEndian.AppendUint32(nil, descriptor.Registration.FormatIdentifier))
-			return slices.Contains([]string{"Opus", "AC-3", "EAC3", "AC-4", "BSSD", "DTS1", "DTS2", "DTS3"}, identifier)
-		}
-		return slices.Contains([]uint8{astits.DescriptorTagAC3, astits.DescriptorTagEnhancedAC3, tagDTS, tagAAC}, descriptor.Tag)
-	})
+	return hasRegistration(stream.ElementaryStreamDescriptors, "Opus", "AC-3", "EAC3", "AC-4", "BSSD", "DTS1", "DTS2", "DTS3") ||
+		slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
+			return slices.Contains([]uint8{astits.DescriptorTagAC3, astits.DescriptorTagEnhancedAC3, tagDTS, tagAAC}, descriptor.Tag)
+		})
 }
 
 func identifyPrivateCodec(stream *astits.PMTElementaryStream) string {
 	const opusExtensionTag = 0x80
+	if hasRegistration(stream.ElementaryStreamDescriptors, "AV01") {
+		return "AV1"
+	} else if stream.StreamType == astits.StreamTypePrivateData && hasRegistration(stream.ElementaryStreamDescriptors, "AC-3") {
+		return "AC-3"
+	}
 	for _, descriptor := range stream.ElementaryStreamDescriptors {
 		if descriptor.Tag == astits.DescriptorTagAC3 {
 			return "AC-3"

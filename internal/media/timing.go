@@ -55,7 +55,8 @@ func MeasureSegment(body []byte) (timing Timing) {
 // MeasureMPEGTS returns the Timing of the first video track of segment, or else of its first audio
 // track. MPEG-TS does not state the duration of the last frame, which is therefore an estimate.
 // It reads only PES headers, in linear time.
-func MeasureMPEGTS(segment []byte) (Timing, error) {
+func MeasureMPEGTS(segment []byte) (_ Timing, err error) {
+	defer recoverParser(&err)
 	var main trackSpan
 	tracks := make(map[uint16]*track)
 	for offset := 0; offset+packetSize <= len(segment); offset += packetSize {

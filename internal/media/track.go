@@ -3,8 +3,6 @@ package media
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
-	"slices"
 )
 
 // PES packets (ISO/IEC 13818-1, 2.4.3.6).
@@ -48,8 +46,14 @@ type track struct {
 	// totalBytes is 0 if the packet ends only where the next begins.
 	totalBytes int
 
+	// nextHead, unless nil, is the start of a PES packet that may continue the frame of head. continuations are those that have.
+	nextHead      []byte
+	continuations []continuation
+
 	// The fields below belong to the cutter.
 	unitOffset int // In its buffer: the latest PES packet, with the tables directly before it.
+	// frameOffset is the unitOffset of the PES packet that starts head.
+	frameOffset int
 	// isInClosedSegment is true while the rest of the latest PES packet belongs to the previous segment.
 	isInClosedSegment bool
 	// leadTicks is how far this track has advanced since the latest frame of the main track.
@@ -72,17 +76,26 @@ func (t *track) isUnitComplete() bool {
 // addPacket returns a frame at the first packet that tells whether it is a keyframe.
 func (t *track) addPacket(next packet) (started frame, hasFrame bool) {
 	if next.isUnitStart() {
-		if t.isScanning {
-			t.scanner.finishUnit(t.head)
+		if t.nextHead != nil {
+			t.continueHead()
 		}
-		t.head, t.isScanning, t.hasRandomAccessFlag = t.head[:0], true, next.hasRandomAccessFlag()
-		t.receivedBytes, t.totalBytes, t.scanner.frameScan = 0, 0, frameScan{}
+		if t.receivedBytes, t.totalBytes = 0, 0; t.isScanning && t.scanner.nextOffset > 0 {
+			t.nextHead = []byte{}
+		} else {
+			t.startHead()
+		}
+		t.hasRandomAccessFlag = next.hasRandomAccessFlag() || (t.nextHead != nil && t.hasRandomAccessFlag)
 	}
 	t.receivedBytes += len(next.getPayload())
 	if !t.isScanning {
 		return frame{}, false
 	}
-	if t.head = append(t.head, next.getPayload()...); len(t.head) < pesFixedHeaderSize {
+	if t.nextHead == nil {
+		t.head = append(t.head, next.getPayload()...)
+	} else if !t.addNextHead(next.getPayload()) {
+		return frame{}, false
+	}
+	if len(t.head) < pesFixedHeaderSize {
 		return frame{}, false
 	}
 	if !bytes.HasPrefix(t.head, []byte(startCode)) { // Sections, such as SCTE-35, or scrambled data.
@@ -92,9 +105,21 @@ func (t *track) addPacket(next packet) (started frame, hasFrame bool) {
 	return t.parseHead()
 }
 
+func (t *track) startHead() {
+	t.head, t.isScanning, t.continuations, t.scanner.frameScan = t.head[:0], true, t.continuations[:0], frameScan{}
+}
+
+// readTotalBytes returns the size of the PES packet that starts with head, or 0 if that is unspecified.
+func readTotalBytes(head []byte) int {
+	if length := int(binary.BigEndian.Uint16(head[pesLengthEnd-2:])); length > 0 {
+		return pesLengthEnd + length
+	}
+	return 0
+}
+
 func (t *track) parseHead() (started frame, hasFrame bool) {
-	if length := int(binary.BigEndian.Uint16(t.head[pesLengthEnd-2:])); length > 0 {
-		t.totalBytes = pesLengthEnd + length
+	if len(t.continuations) == 0 {
+		t.totalBytes = readTotalBytes(t.head)
 	}
 	if t.kind = classifyStreamID(t.head[3]); t.format.streamType.IsVideo() {
 		t.kind = kindVideo
@@ -103,6 +128,9 @@ func (t *track) parseHead() (started frame, hasFrame bool) {
 	}
 	hasPTS, optionalSize := t.head[7]&0x80 != 0, int(t.head[8])
 	headerSize := pesFixedHeaderSize + optionalSize
+	if !hasPTS { // It may have pictures, which the frame numbers skip.
+		t.frameNumbers.previous = nil
+	}
 	if t.isScanning = t.kind != kindData && hasPTS && optionalSize >= timestampSize; !t.isScanning || len(t.head) < headerSize {
 		return frame{}, false
 	}
@@ -114,38 +142,6 @@ func (t *track) parseHead() (started frame, hasFrame bool) {
 	}
 	t.isScanning = !hasFrame
 	return started, hasFrame
-}
-
-// insertParameterSets adds the parameter sets that the latest frame lacks, because a viewer can
-// start at any segment. packets must have that frame's packets so far, and no earlier one of t.
-// Zero bytes, which may follow any NAL unit, pad the insertion to whole packets.
-func (t *track) insertParameterSets(packets []byte) []byte {
-	sets := t.scanner.encodeMissingSets()
-	if len(sets) == 0 {
-		return packets
-	}
-	packetCount := (len(sets) + maxPayloadSize - 1) / maxPayloadSize
-	padding := make([]byte, packetCount*maxPayloadSize-len(sets))
-	payload := slices.Concat(t.head[:t.scanner.insertionOffset], sets, padding, t.head[t.scanner.insertionOffset:])
-	if t.totalBytes > 0 {
-		length := t.totalBytes - pesLengthEnd + packetCount*maxPayloadSize
-		if length > math.MaxUint16 {
-			length = 0 // Video may leave it unspecified.
-		}
-		binary.BigEndian.PutUint16(payload[pesLengthEnd-2:], uint16(length))
-	}
-	for range packetCount {
-		added := newPacket(t.pid, nil)
-		added.setCounter(packet(packets[len(packets)-packetSize:]).getCounter() + 1)
-		packets = append(packets, added...)
-		t.counterOffset++
-	}
-	for next := range slices.Chunk(packet(packets), packetSize) {
-		if next.getPID() == t.pid {
-			payload = payload[copy(next.getPayload(), payload):]
-		}
-	}
-	return packets
 }
 
 func classifyStreamID(streamID byte) trackKind {

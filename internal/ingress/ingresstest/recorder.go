@@ -3,6 +3,7 @@ package ingresstest
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/media"
@@ -20,6 +21,8 @@ type Recorder struct {
 	OtherFrameCount    int
 	DiscontinuityCount int
 	BitrateBps         int64
+	// Warnings has each distinct cause once.
+	Warnings []string
 }
 
 // NewRecorder returns a Recorder of segments of 2 s and at most 1 MiB.
@@ -28,6 +31,11 @@ func NewRecorder() *Recorder {
 	var current media.Segment
 	r.Group = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 1 << 20,
+		ReportWarning: func(cause string) {
+			if !slices.Contains(r.Warnings, cause) {
+				r.Warnings = append(r.Warnings, cause)
+			}
+		},
 		EmitPart: func(part segmenter.Part) error {
 			if part.Rendition > 0 {
 				r.OtherFrameCount += media.CountVideoFrames(part.Body).Frames

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
@@ -25,7 +26,7 @@ const (
 type tagParser struct {
 	sink   ingress.Sink
 	tracks map[elementary.Track]*track
-	// position is the latest timestamp in milliseconds, without wraps.
+	// position is the latest timestamp of any track in milliseconds, without wraps.
 	position int64
 }
 
@@ -36,11 +37,30 @@ type track struct {
 	isUsed bool
 	codec  fourCC
 	parser elementary.Parser
+	// position is that of this track, whose clock may have another origin.
+	position int64
 }
 
 func (t *track) WriteFrame(frame elementary.Frame) error {
 	frame.TrackID = t.id
 	return t.Sink.WriteFrame(frame)
+}
+
+func (t *track) MarkLoss(name elementary.Track, cause string) error {
+	name.ID = t.id
+	return t.Sink.MarkLoss(name, cause)
+}
+
+// markLoss marks the used tracks of the kinds in isVideo.
+func (p *tagParser) markLoss(cause string, isVideo ...bool) error {
+	for name, target := range p.tracks {
+		if target.isUsed && slices.Contains(isVideo, name.IsVideo) {
+			if err := p.sink.MarkLoss(name, cause); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (p *tagParser) parseMessage(raw rawMessage) error {
@@ -50,7 +70,7 @@ func (p *tagParser) parseMessage(raw rawMessage) error {
 	case message.TypeAudio:
 		return p.parseMedia(false, raw, parseAudioHeader)
 	case message.TypeAbortMessage:
-		return p.sink.MarkLoss()
+		return p.markLoss("the encoder has aborted a message", true, false)
 	case typeAggregate:
 		return p.parseAggregate(raw)
 	case message.TypeDataAMF0, message.TypeDataAMF3:
@@ -83,7 +103,7 @@ func (p *tagParser) parseAggregate(raw rawMessage) error {
 		var header, body []byte
 		isFirst := len(input) == len(raw.body)
 		if !input.ReadBytes(&header, headerSize) || !input.ReadBytes(&body, int(readUint24(header[1:]))) || message.Type(header[0]) == typeAggregate {
-			return p.sink.MarkLoss()
+			return p.markLoss("an aggregate message is malformed", true, false)
 		}
 		timestamp := uint32(header[7])<<24 | readUint24(header[4:])
 		if isFirst {
@@ -113,7 +133,8 @@ func (p *tagParser) parseMedia(isVideo bool, raw rawMessage, parseHeader func(*c
 		case header.content == contentConfiguration:
 			err = target.parser.SetConfiguration(body.data)
 		default:
-			p.position += int64(int32(raw.timestamp-uint32(p.position)) << 1 >> 1) // ffmpeg wraps at 31 bits, and others at 32.
+			target.position += int64(int32(raw.timestamp-uint32(target.position)) << 1 >> 1) // ffmpeg wraps at 31 bits, and others at 32.
+			p.position = target.position
 			dts := time.Duration(p.position) * time.Millisecond
 			err = target.parser.ParsePayload(elementary.Payload{Data: body.data, DTS: dts, PTS: dts + body.compositionTime, HasKeyframeFlag: header.isKeyframe}, target)
 		}
@@ -122,7 +143,7 @@ func (p *tagParser) parseMedia(isVideo bool, raw rawMessage, parseHeader func(*c
 		}
 	}
 	if !isValid {
-		return p.sink.MarkLoss()
+		return p.markLoss("a media message has a malformed header", isVideo)
 	}
 	return nil
 }
@@ -131,7 +152,7 @@ func (p *tagParser) parseMedia(isVideo bool, raw rawMessage, parseHeader func(*c
 func (p *tagParser) openTrack(name elementary.Track, codec fourCC) (_ *track, err error) {
 	target := p.tracks[name]
 	if target == nil {
-		target = &track{Sink: p.sink, id: name.ID}
+		target = &track{Sink: p.sink, id: name.ID, position: p.position}
 		if target.isUsed, err = p.sink.DeclareTrack(name); err != nil {
 			return nil, err
 		}
@@ -149,9 +170,9 @@ func (p *tagParser) openTrack(name elementary.Track, codec fourCC) (_ *track, er
 func newParser(codec fourCC) elementary.Parser {
 	switch string(codec[:]) {
 	case codecH264:
-		return &elementary.NALParser{}
+		return elementary.NewNALParser(false)
 	case codecHEVC:
-		return &elementary.NALParser{IsHEVC: true}
+		return elementary.NewNALParser(true)
 	case "av01":
 		return &elementary.AV1Parser{}
 	case codecAAC:

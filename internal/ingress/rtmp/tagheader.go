@@ -26,9 +26,10 @@ const (
 	// videoIDHEVC is in no specification, but hardware encoders use it.
 	videoIDHEVC = 12
 
-	soundFormatMP3      = 2
-	soundFormatEnhanced = 9
-	soundFormatAAC      = 10
+	soundFormatMP3       = 2
+	soundFormatEnhanced  = 9
+	soundFormatAAC       = 10
+	soundFormatMP3At8kHz = 14
 
 	packetSequenceStart   = 0
 	packetCodedFrames     = 1
@@ -101,7 +102,7 @@ func parseAudioHeader(input *cryptobyte.String) (header tagHeader, isValid bool)
 	case soundFormatAAC:
 		isValid = input.ReadUint8(&packetType)
 		return tagHeader{content: classifyPacket(packetType), codec: fourCC([]byte(codecAAC))}, isValid
-	case soundFormatMP3:
+	case soundFormatMP3, soundFormatMP3At8kHz:
 		return tagHeader{content: contentFrame, codec: fourCC([]byte(codecMP3))}, true
 	}
 	return describeUnknownCodec("a", first>>4), true

@@ -37,10 +37,12 @@ func (p *AV1Parser) SetConfiguration(record []byte) error {
 func (p *AV1Parser) ParsePayload(payload Payload, sink Sink) error {
 	data := bytes.TrimPrefix(payload.Data, []byte(temporalDelimiter)) // An MP4 sample has none.
 	if !p.storeSequenceHeader(data) {
-		return sink.MarkLoss()
+		return sink.MarkLoss(Track{IsVideo: true}, "a video message is not a sequence of AV1 OBUs")
 	}
-	if p.format == nil || len(data) == 0 {
+	if len(data) == 0 {
 		return nil
+	} else if p.format == nil {
+		return sink.MarkLoss(Track{IsVideo: true}, "pictures precede the AV1 sequence header, and are dropped")
 	}
 	return sink.WriteFrame(Frame{Format: p.format, DTS: payload.DTS, PTS: payload.DTS, IsKeyframe: payload.HasKeyframeFlag, Units: [][]byte{data}})
 }

@@ -2,49 +2,61 @@ package segmenter
 
 import "bitlark.example/bitlark/internal/media/elementary"
 
-// isAudioChange reports whether frame is audio that continues the timestamps of the period, but not its formats.
+// isAudioChange reports whether frame is audio beside video that has another format than the period's, or follows a gap.
+// Such audio waits for a keyframe, which starts the next period.
 func (p *period) isAudioChange(frame elementary.Frame) bool {
-	if getKind(frame) != kindAudio || (frame.Format == p.formats[kindAudio] && len(p.pendingAudio) == 0) {
+	if p.main != kindVideo || getKind(frame) != kindAudio {
 		return false
 	}
-	clock, dts := p.clocks[kindAudio], frame.DTS+p.offset
-	// Another format before the first frame of the audio track is that of the previous period.
-	if p.formats[kindAudio] != nil && (!clock.hasFrame || dts < clock.dts-maxTimestampStep) {
-		return false
-	}
-	return (dts - p.clocks[kindVideo].dts).Abs() <= maxTrackSilence
+	return len(p.pendingAudio) > 0 || frame.Format != p.formats[kindAudio] || p.followsGap(frame)
 }
 
 // addChangedAudio writes frame to a new track if the container can add one, and otherwise keeps frame for the next period.
 func (p *period) addChangedAudio(frame elementary.Frame) error {
+	p.endsAtKeyframe = true
 	if p.formats[kindAudio] == nil && len(p.pendingAudio) == 0 {
 		isAdded, err := p.container.addAudioTrack(frame.Format)
 		if err != nil {
 			return err
 		}
 		if isAdded {
-			p.formats[kindAudio], p.hasAudioGap = frame.Format, true
+			p.formats[kindAudio] = frame.Format
 			return p.addFrame(frame)
 		}
 	}
-	p.hasNewAudio, p.pendingAudio, p.pendingBytes = true, append(p.pendingAudio, cloneFrame(frame)), p.pendingBytes+estimateSize(frame)
+	p.pendingAudio, p.pendingBytes = append(p.pendingAudio, cloneFrame(frame)), p.pendingBytes+estimateSize(frame)
 	return nil
 }
 
-// isAudioChangeDue reports whether frame is video, and pendingAudio has waited interleaveDuration for a keyframe.
-func (p *period) isAudioChangeDue(frame elementary.Frame) bool {
+// isAudioChangeDue reports whether pendingAudio has waited interleaveDuration for a keyframe, or is too large.
+func (p *period) isAudioChangeDue() bool {
 	count := len(p.pendingAudio)
-	return count > 0 && getKind(frame) == kindVideo && p.pendingAudio[count-1].DTS-p.pendingAudio[0].DTS >= interleaveDuration
+	return count > 0 && (p.pendingAudio[count-1].DTS-p.pendingAudio[0].DTS >= interleaveDuration || p.pendingBytes > p.options.MaxSegmentBytes/16)
 }
 
-// splitPeriod starts a period with videoFrame, which need not be a keyframe, and the pending audio.
-func (s *Segmenter) splitPeriod(videoFrame elementary.Frame) (err error) {
-	audioFrames := s.period.pendingAudio
-	if s.previousEnd, err = s.period.finishPeriod(); err != nil {
-		return err
+// writePendingAudio starts a period without a keyframe wherever the format of the pending audio changes.
+func (s *Segmenter) writePendingAudio() error {
+	frames := s.period.pendingAudio
+	s.period.pendingAudio, s.period.pendingBytes = nil, 0
+	for _, frame := range frames {
+		if ended := s.period; frame.Format != ended.formats[kindAudio] {
+			if err := s.replacePeriod([kindCount]*elementary.Format{ended.formats[kindVideo], frame.Format}); err != nil {
+				return err
+			}
+			s.period.inheritVideoClock(ended)
+		}
+		if err := s.period.addFrame(frame); err != nil {
+			return err
+		}
 	}
-	if s.period, err = s.newPeriod([kindCount]*elementary.Format{videoFrame.Format, audioFrames[0].Format}); err != nil {
-		return err
+	return nil
+}
+
+// inheritVideoClock starts p at the end of the video of previous, so that audio can cut p before its first picture.
+func (p *period) inheritVideoClock(previous *period) {
+	if previous.hasStarted {
+		p.clocks[kindVideo], p.silences[kindVideo] = previous.clocks[kindVideo], previous.silences[kindVideo]
+		p.startSegment(previous.partStart, 0)
+		p.part.IsIndependent = false
 	}
-	return s.writeFrames(append([]elementary.Frame{videoFrame}, audioFrames...))
 }

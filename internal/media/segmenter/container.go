@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
 	"bitlark.example/bitlark/internal/media/elementary"
 )
 
@@ -20,7 +22,11 @@ type container interface {
 }
 
 func needsMP4(format *elementary.Format) bool {
-	return format != nil && getStreamType(format.Codec) == 0
+	if format == nil {
+		return false
+	}
+	aac, isAAC := format.Codec.(*codecs.MPEG4Audio)
+	return getStreamType(format.Codec) == 0 || (isAAC && aac.Config.FrameLengthFlag) // ADTS has no frames of 960 samples.
 }
 
 // newContainer prefers MPEG-TS, because GStreamer neither joins fragmented MP4 nor follows its

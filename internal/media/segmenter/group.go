@@ -20,7 +20,7 @@ const (
 	maxQueuedCount = 512
 )
 
-// Group is an elementary.Sink that cuts one rendition for each video track, with the first audio track, and one for each
+// Group is an elementary.TrackSink that cuts one rendition for each video track, with the first audio track, and one for each
 // further audio track. It is not safe for concurrent use, and not usable after an error.
 type Group struct {
 	options Options
@@ -30,7 +30,7 @@ type Group struct {
 	sharedAudio elementary.Track
 	// renditions is nil before the first frame. Those with video come first.
 	renditions []*rendition
-	clock      groupClock
+	clock      inputClock
 	schedule   schedule
 }
 
@@ -119,7 +119,7 @@ func (g *Group) createRenditions() {
 			return g.options.EmitPart(part)
 		}
 		g.renditions = append(g.renditions, &rendition{Segmenter: New(options), track: track, lastDTS: firstOutputTime, seenAt: firstOutputTime})
-		g.renditions[index].probe.expectsVideo = options.isAligned && track.IsVideo
+		g.renditions[index].probe.expectsVideo = track.IsVideo && g.declared[track]
 	}
 }
 
@@ -132,7 +132,8 @@ func (g *Group) WriteFrame(frame elementary.Frame) error {
 		return g.renditions[0].WriteFrame(frame)
 	}
 	frame = cloneFrame(frame)
-	track, hasJumped := frame.GetTrack(), g.clock.convertFrame(&frame)
+	g.clock.convertFrame(&frame, g.options.reportWarning)
+	track := frame.GetTrack()
 	g.schedule.startSchedule(frame.PTS, g.options)
 	for _, r := range g.renditions {
 		r.options.PrefersMP4 = r.options.PrefersMP4 || needsMP4(frame.Format) // Players cannot switch between containers.
@@ -141,16 +142,11 @@ func (g *Group) WriteFrame(frame elementary.Frame) error {
 				r.audio.takeFrame() // Its video has stopped.
 			}
 		} else if track == r.track {
-			if hasJumped {
-				if err := g.flushRendition(r); err != nil {
-					return err
-				}
-			}
-			if (hasJumped || (r.format != nil && r.format != frame.Format)) && track.IsVideo {
+			if (frame.FollowsJump || (r.format != nil && r.format != frame.Format)) && track.IsVideo {
 				g.schedule.dueAt = min(g.schedule.dueAt, frame.PTS-alignmentTolerance)
 			}
 			// After a stop, the Segmenter would take the waiting audio for a period without video.
-			for r.IsAwaitingKeyframe() && len(r.audio.frames) > 0 && r.audio.frames[0].DTS < frame.DTS-maxAudioLead {
+			for r.period == nil && r.IsAwaitingKeyframe() && len(r.audio.frames) > 0 && r.audio.frames[0].DTS < frame.DTS-maxAudioLead {
 				r.audio.takeFrame()
 			}
 			r.main.addFrame(frame)
@@ -213,11 +209,28 @@ func (g *Group) IsAwaitingKeyframe() bool {
 	return !slices.ContainsFunc(g.renditions, func(r *rendition) bool { return !r.IsAwaitingKeyframe() })
 }
 
-// MarkLoss completes the current segments. The next ones start at a keyframe, with a discontinuity.
-func (g *Group) MarkLoss() error {
-	defer func() { g.schedule.dueAt = min(g.schedule.dueAt, g.clock.newest) }()
-	return g.Flush()
+// MarkLoss implements elementary.Sink. The renditions of track get a discontinuity at the next keyframe, at which all are cut.
+func (g *Group) MarkLoss(track elementary.Track, cause string) error {
+	g.ReportWarning(cause)
+	for _, r := range g.renditions {
+		if len(g.renditions) > 1 && track != r.track && (track != g.sharedAudio || !r.track.IsVideo) {
+			continue
+		}
+		if track.IsVideo && len(g.renditions) > 1 {
+			if err := g.writeQueues(r, true); err != nil {
+				return err
+			}
+			g.schedule.dueAt = min(g.schedule.dueAt, g.clock.newest)
+		}
+		if err := r.MarkLoss(track, cause); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// ReportWarning calls Options.ReportWarning.
+func (g *Group) ReportWarning(cause string) { g.options.reportWarning(cause) }
 
 // Flush emits the frames that no part has yet.
 func (g *Group) Flush() error {

@@ -177,7 +177,7 @@ func TestGroupHasRisingIndexesAndBoundedQueuesWithAnyInput(t *testing.T) {
 				frame.DTS += time.Duration(random.NormFloat64() * float64(20*time.Second))
 			}
 			frame.PTS, frame.IsKeyframe = frame.DTS+time.Duration(random.Int64N(int64(time.Second))), frame.SampleCount > 0 || random.IntN(20) == 0
-			if err := group.WriteFrame(*frame); err != nil || (random.IntN(500) == 0 && group.MarkLoss() != nil) {
+			if err := group.WriteFrame(*frame); err != nil || (random.IntN(500) == 0 && group.MarkLoss(frame.GetTrack(), "loss") != nil) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			if slices.ContainsFunc(group.renditions, func(r *rendition) bool { return r.main.isFull(r.options) || r.audio.isFull(r.options) }) {

@@ -2,9 +2,12 @@ package segmenter
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/seekablebuffer"
@@ -48,6 +51,12 @@ func (c *mp4Container) addAudioTrack(*elementary.Format) (bool, error) { return 
 func (c *mp4Container) writeFrame(frame elementary.Frame) error {
 	kind, start := getKind(frame), len(c.payloads)
 	_, isAV1 := frame.Format.Codec.(*codecs.AV1)
+	if kind == kindAudio && len(frame.Units) > 1 {
+		if frame.SampleCount > mpeg4audio.SamplesPerAccessUnit {
+			return errors.New("an ADTS frame has several AAC blocks, expected one in fragmented MP4")
+		}
+		frame.Units = frame.Units[1:] // A sample has no ADTS header.
+	}
 	for _, unit := range frame.Units {
 		if kind == kindVideo && !isAV1 {
 			c.payloads = binary.BigEndian.AppendUint32(c.payloads, uint32(len(unit)))
@@ -55,19 +64,23 @@ func (c *mp4Container) writeFrame(frame elementary.Frame) error {
 		c.payloads = append(c.payloads, unit...)
 	}
 	track, ticks := &c.tracks[kind], elementary.ConvertToTicks(frame.DTS, frame.Format.ClockRate)
+	if count := len(track.Samples); frame.IsContinuation && count > 0 {
+		track.Samples[count-1].Payload, c.payloads = append(track.Samples[count-1].Payload, c.payloads[start:]...), c.payloads[:start]
+		return nil
+	}
 	if c.endLastSample(kind, ticks); len(track.Samples) == 0 {
 		track.BaseTime = uint64(ticks)
 	}
 	c.lastTicks[kind], track.Samples = ticks, append(track.Samples, &fmp4.Sample{
 		Duration: uint32(frame.SampleCount), PTSOffset: int32(elementary.ConvertToTicks(frame.PTS, frame.Format.ClockRate) - ticks),
-		IsNonSyncSample: !frame.IsKeyframe, Payload: c.payloads[start:],
+		IsNonSyncSample: !frame.IsKeyframe, Payload: slices.Clip(c.payloads[start:]),
 	})
 	return nil
 }
 
 func (c *mp4Container) endLastSample(kind trackKind, endTicks int64) {
 	if samples := c.tracks[kind].Samples; len(samples) > 0 {
-		samples[len(samples)-1].Duration = uint32(endTicks - c.lastTicks[kind])
+		samples[len(samples)-1].Duration = uint32(max(endTicks-c.lastTicks[kind], 1))
 	}
 }
 

@@ -80,7 +80,7 @@ func (c *transportContainer) addTrack(kind trackKind, format *elementary.Format)
 
 // addAudioTrack writes the next version of the PMT.
 func (c *transportContainer) addAudioTrack(format *elementary.Format) (bool, error) {
-	if getStreamType(format.Codec) == 0 {
+	if needsMP4(format) {
 		return false, nil
 	}
 	if err := c.addTrack(kindAudio, format); err != nil {
@@ -101,15 +101,18 @@ func (c *transportContainer) writeFrame(frame elementary.Frame) error {
 	payload, separator := c.payload[:0], ""
 	switch codec := frame.Format.Codec.(type) {
 	case *codecs.H264:
-		payload, separator = append(appendPESHeader(payload, streamIDVideo, frame), h264Delimiter...), startCode
+		payload, separator = appendVideoHeader(payload, h264Delimiter, frame), startCode
 	case *codecs.H265:
-		payload, separator = append(appendPESHeader(payload, streamIDVideo, frame), hevcDelimiter...), startCode
+		payload, separator = appendVideoHeader(payload, hevcDelimiter, frame), startCode
 	case *codecs.MPEG4Audio:
+		if payload = appendPESHeader(payload, streamIDAudio, frame); len(frame.Units) > 1 { // It has its header.
+			break
+		}
 		framed, err := mpeg4audio.ADTSPackets{{Type: codec.Config.Type, SampleRate: codec.Config.SampleRate, ChannelConfig: codec.Config.ChannelConfig, AU: frame.Units[0]}}.Marshal()
 		if err != nil {
 			return err
 		}
-		payload, frame.Units = appendPESHeader(payload, streamIDAudio, frame), [][]byte{framed}
+		frame.Units = [][]byte{framed}
 	case *codecs.AC3:
 		payload = appendPESHeader(payload, streamIDPrivate, frame)
 	default:
@@ -121,6 +124,13 @@ func (c *transportContainer) writeFrame(frame elementary.Frame) error {
 	c.payload = payload
 	c.packetizers[getKind(frame)].writePackets(&c.output, payload, frame)
 	return nil
+}
+
+func appendVideoHeader(payload []byte, delimiter string, frame elementary.Frame) []byte {
+	if frame.IsContinuation {
+		return append(payload, 0, 0, 1, streamIDVideo, 0, 0, 0x80, 0, 0)
+	}
+	return append(appendPESHeader(payload, streamIDVideo, frame), delimiter...)
 }
 
 func (c *transportContainer) takePart(time.Duration, bool) ([]byte, error) {

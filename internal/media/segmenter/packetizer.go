@@ -52,7 +52,7 @@ func (p *packetizer) writePackets(output *bytes.Buffer, pes []byte, frame elemen
 	if frame.IsKeyframe {
 		fields[1] |= randomAccessFlag
 	}
-	if p.carriesClock {
+	if p.carriesClock && !frame.IsContinuation {
 		clock := uint64(max(elementary.ConvertToTicks(frame.DTS, media.ClockRate)-clockLeadTicks, 0))
 		fields[1] |= clockFlag
 		fields = binary.BigEndian.AppendUint64(fields, clock<<31|0x3F<<25)[:8]

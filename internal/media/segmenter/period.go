@@ -15,12 +15,10 @@ const (
 	// maxTimestampStep is how far a timestamp may fall, or advance beyond all tracks of a period with audio.
 	maxTimestampStep = time.Second
 	// maxTrackSilence is how far one track may advance alone before the other counts as stopped. It is also the
-	// longest frame of video without audio.
+	// longest gap of all tracks that the output keeps.
 	maxTrackSilence = 10 * time.Second
 	// maxJitter is the timestamp error that is corrected in audio, whose frames must abut.
 	maxJitter = 40 * time.Millisecond
-	// defaultFrameDuration is assumed for the only frame of a video track.
-	defaultFrameDuration = 40 * time.Millisecond
 	// minFrameDuration keeps output timestamps strictly increasing at every clock rate.
 	minFrameDuration = 250 * time.Microsecond
 	// frameOverheadBytes bounds what a container adds to a frame, apart from transport packet headers.
@@ -50,15 +48,20 @@ func estimateSize(frame elementary.Frame) (size int) {
 	return size + size/32 + frameOverheadBytes
 }
 
+func getAudioDuration(frame elementary.Frame) time.Duration {
+	return elementary.ConvertToDuration(frame.SampleCount, frame.Format.ClockRate)
+}
+
 // trackClock describes the latest frame of a track, in output time.
 type trackClock struct {
 	hasFrame      bool
 	dts, duration time.Duration
 }
 
-// advanceClock returns the corrected decode time of frame, whose uncorrected one is dts.
-func (c *trackClock) advanceClock(frame elementary.Frame, dts time.Duration) time.Duration {
-	duration := defaultFrameDuration
+// advanceClock returns the corrected decode time of frame.
+func (c *trackClock) advanceClock(frame elementary.Frame) time.Duration {
+	dts := frame.DTS
+	duration := elementary.DefaultFrameDuration
 	if c.hasFrame {
 		if end := c.dts + c.duration; frame.SampleCount > 0 && (dts-end).Abs() <= maxJitter {
 			dts = end
@@ -67,7 +70,7 @@ func (c *trackClock) advanceClock(frame elementary.Frame, dts time.Duration) tim
 		duration = min(dts-c.dts, maxTimestampStep)
 	}
 	if frame.SampleCount > 0 {
-		duration = elementary.ConvertToDuration(frame.SampleCount, frame.Format.ClockRate)
+		duration = getAudioDuration(frame)
 	}
 	*c = trackClock{hasFrame: true, dts: max(dts, 0), duration: duration}
 	return c.dts
@@ -79,25 +82,30 @@ type period struct {
 	container container
 	formats   [kindCount]*elementary.Format
 	main      trackKind
-	offset    time.Duration
+	order     *decodeOrder // That of the Segmenter.
 	clocks    [kindCount]trackClock
-	// hasNewAudio is true while the container has no track for the audio, and hasAudioGap after a late start or a gap of
-	// only the audio. Either ends the period at the next keyframe.
-	hasNewAudio, hasAudioGap bool
+	// silences is how far the other track has advanced since the latest frame of each kind. Unlike a difference
+	// of their clocks, it does not depend on how the tracks are interleaved.
+	silences [kindCount]time.Duration
+	// hasLoss is true after a loss of each kind, for audio only up to its next frame.
+	hasLoss [kindCount]bool
+	// endsAtKeyframe is true after a gap, a jump, or a change of the audio.
+	endsAtKeyframe bool
 	// pendingAudio is the audio of the next period, with a size of pendingBytes.
 	pendingAudio []elementary.Frame
 	pendingBytes int
 
+	hasStarted              bool
 	part                    Part // The flags of the current part.
 	partStart, segmentStart time.Duration
-	segmentBytes            int
+	partBytes, segmentBytes int
 	targetDuration          time.Duration // Of the current segment.
 	nextIndex               *uint64       // That of the Segmenter.
 }
 
 func (s *Segmenter) newPeriod(formats [kindCount]*elementary.Format) (_ *period, err error) {
-	options, discontinuity := s.options, s.previousEnd != 0
-	p := &period{options: options, formats: formats, offset: s.offset, nextIndex: &s.nextIndex, part: Part{IsIndependent: true, Discontinuity: discontinuity}}
+	options, discontinuity := s.options, s.nextIndex != 0
+	p := &period{options: options, formats: formats, order: &s.order, nextIndex: &s.nextIndex, part: Part{Discontinuity: discontinuity}}
 	p.targetDuration = options.subtractStartDelay(options.SegmentDuration, !discontinuity)
 	if formats[kindVideo] == nil {
 		p.main = kindAudio
@@ -110,78 +118,144 @@ func (s *Segmenter) newPeriod(formats [kindCount]*elementary.Format) (_ *period,
 
 // canContinue reports whether frame belongs to this period.
 func (p *period) canContinue(frame elementary.Frame) bool {
-	kind, dts := getKind(frame), frame.DTS+p.offset
-	if p.pendingBytes > p.options.MaxSegmentBytes/16 {
+	kind := getKind(frame)
+	switch {
+	case kind == kindAudio && p.main == kindVideo:
+		return true
+	case frame.Format != p.formats[kind]:
+		return false
+	case !p.hasStarted || frame.IsContinuation:
+		return true
+	case frame.DTS-p.getEndTime() > maxTrackSilence: // The segment would become too long.
 		return false
 	}
-	if frame.Format != p.formats[kind] {
-		return kind != p.main && (kind == kindAudio || !frame.IsKeyframe)
-	}
-	maxStep := maxTimestampStep
-	if p.formats[kindAudio] == nil {
-		maxStep = maxTrackSilence
-	}
-	// The other track's progress explains a gap only up to maxTrackSilence, because its clock may have another origin.
-	clock := p.clocks[kind]
-	latest := min(max(p.clocks[kindVideo].dts, p.clocks[kindAudio].dts), clock.dts+maxTrackSilence)
-	if clock.hasFrame && (dts < clock.dts-maxTimestampStep || dts > latest+maxStep) {
-		return false
-	}
-	if kind == kindAudio {
-		return kind == p.main || (!p.hasStopped(kindVideo) && (p.segmentBytes == 0 || p.segmentBytes+estimateSize(frame) <= p.options.MaxSegmentBytes))
-	}
-	return !frame.IsKeyframe || (!p.hasNewAudio && !p.hasAudioGap && !p.hasStopped(kindAudio))
+	hasLostVideo, hasStoppedAudio := kind == kindVideo && p.hasLoss[kindVideo], p.formats[kindAudio] != nil && p.silences[kindAudio] > maxTrackSilence
+	return !frame.IsKeyframe || (!p.endsAtKeyframe && !hasLostVideo && !hasStoppedAudio && !p.followsGap(frame))
 }
 
-func (p *period) hasStopped(kind trackKind) bool {
-	return p.clocks[kind].hasFrame && p.clocks[kindCount-1-kind].dts-p.clocks[kind].dts > maxTrackSilence
+// followsGap reports whether media is missing before frame. A pause of the video is no gap while audio plays or there is none.
+func (p *period) followsGap(frame elementary.Frame) bool {
+	kind := getKind(frame)
+	clock := p.clocks[kind]
+	switch gap := frame.DTS - clock.dts - clock.duration; {
+	case !clock.hasFrame:
+		return false
+	case kind == p.main && frame.FollowsJump:
+		return true
+	case kind == kindAudio:
+		return gap > maxTimestampStep || (p.hasLoss[kindAudio] && gap > maxJitter)
+	default:
+		return p.formats[kindAudio] != nil && gap-p.silences[kindVideo] > maxTimestampStep && frame.DTS-p.clocks[kindAudio].dts > maxTimestampStep
+	}
+}
+
+// getEndTime returns how far the main track has advanced. While video pauses or is dropped, that follows the audio.
+func (p *period) getEndTime() time.Duration {
+	clock := p.clocks[p.main]
+	if p.isLedByAudio() {
+		clock.duration = max(clock.duration, p.silences[kindVideo])
+	}
+	return max(clock.dts+clock.duration, p.partStart)
+}
+
+func (p *period) isLedByAudio() bool {
+	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > maxTimestampStep || p.hasLoss[kindVideo])
 }
 
 func (p *period) addFrame(frame elementary.Frame) error {
 	kind, size := getKind(frame), estimateSize(frame)
-	if p.isAudioChange(frame) {
-		return p.addChangedAudio(frame)
-	}
-	if frame.Format != p.formats[kind] {
-		p.hasNewAudio = p.hasNewAudio || kind == kindAudio
-		return nil
-	}
-	isFirst := !p.clocks[kind].hasFrame
-	if kind == kindAudio {
-		p.hasNewAudio, p.hasAudioGap = false, p.hasAudioGap || (!isFirst && frame.DTS+p.offset-p.clocks[kind].dts > maxTimestampStep)
-	}
-	dts := p.clocks[kind].advanceClock(frame, frame.DTS+p.offset)
-	frame.DTS, frame.PTS = dts, max(dts+frame.PTS-frame.DTS, 0)
-	if kind == p.main && isFirst {
-		p.partStart, p.segmentStart, *p.nextIndex = dts, dts, max(*p.nextIndex, frame.SegmentIndex)+1
-	} else if kind == p.main {
-		elapsed := dts - p.segmentStart
-		isDue := frame.SegmentIndex >= *p.nextIndex || (!p.options.isAligned && frame.IsKeyframe && elapsed >= getDueDuration(p.targetDuration))
-		// The rest of MaxSegmentBytes is for the audio before the next video frame.
-		isLast := isDue || elapsed >= maxSegmentDuration || p.segmentBytes+size > p.options.MaxSegmentBytes/16*15
-		if isLast || dts+p.clocks[kind].duration-p.partStart > p.options.PartDuration+time.Millisecond {
-			if err := p.emitPart(dts, isLast); err != nil {
-				return err
+	// The rest of MaxSegmentBytes is for the audio before the next video frame.
+	isFull := p.segmentBytes+size > p.options.MaxSegmentBytes/16*15
+	if frame.IsContinuation = frame.IsContinuation && p.clocks[kind].hasFrame && !isFull; frame.IsContinuation {
+		frame.DTS, frame.PTS = p.clocks[kind].dts, p.clocks[kind].dts
+	} else {
+		p.endsAtKeyframe = p.endsAtKeyframe || p.followsGap(frame)
+		previous := p.clocks[kind]
+		dts := p.clocks[kind].advanceClock(frame)
+		if kind == kindAudio || !p.order.isReordering() {
+			frame.PTS += dts - frame.DTS
+		}
+		frame.DTS, frame.PTS = dts, max(frame.PTS, 0)
+		var err error
+		if kind == p.main {
+			err = p.cutAtMainFrame(frame, isFull)
+		} else {
+			err = p.cutAtAudio(frame, size)
+		}
+		if err != nil {
+			return err
+		}
+		if p.silences[kind] = 0; kind == kindAudio {
+			p.hasLoss[kindAudio] = false
+			if p.main == kindVideo && p.hasStarted {
+				p.silences[kindVideo] += p.clocks[kind].duration
 			}
-			if p.part.IsIndependent = frame.IsKeyframe; isLast {
-				*p.nextIndex = max(*p.nextIndex, frame.SegmentIndex) + 1
-			}
+		} else if previous.hasFrame {
+			p.silences[kindAudio] += dts - previous.dts
 		}
 	}
-	p.segmentBytes += size
+	p.partBytes, p.segmentBytes = p.partBytes+size, p.segmentBytes+size
 	return p.container.writeFrame(frame)
+}
+
+func (p *period) startSegment(start time.Duration, index uint64) {
+	p.hasStarted, p.partStart, p.segmentStart, *p.nextIndex = true, start, start, max(*p.nextIndex, index)+1
+}
+
+// cutAtMainFrame follows the advance of the clock to frame.
+func (p *period) cutAtMainFrame(frame elementary.Frame, isFull bool) error {
+	if !p.hasStarted {
+		p.startSegment(frame.DTS, frame.SegmentIndex)
+		p.part.IsIndependent = frame.IsKeyframe
+		return nil
+	}
+	end := max(frame.DTS, p.partStart)
+	elapsed := end - p.segmentStart
+	isDue := elapsed >= getDueDuration(p.targetDuration)
+	isLast := frame.SegmentIndex >= *p.nextIndex || (!p.options.isAligned && frame.IsKeyframe && isDue) || elapsed >= maxSegmentDuration || isFull
+	return p.cutPart(end, p.clocks[p.main].duration, frame.SegmentIndex, isLast, frame.IsKeyframe)
+}
+
+// cutAtAudio ends parts while the video pauses, so that each lasts as long as its media.
+func (p *period) cutAtAudio(frame elementary.Frame, size int) error {
+	isFull := p.segmentBytes+size > p.options.MaxSegmentBytes
+	if isFull && !p.hasStarted {
+		p.startSegment(frame.DTS, frame.SegmentIndex)
+	}
+	if !isFull && !p.isLedByAudio() {
+		return nil
+	}
+	end := p.getEndTime()
+	isLast := end-p.segmentStart >= maxSegmentDuration || isFull
+	return p.cutPart(end, p.clocks[kindAudio].duration, frame.SegmentIndex, isLast, false)
+}
+
+// cutPart ends the part before a frame at end if isLast, or if that frame's duration would make the part too long.
+func (p *period) cutPart(end, duration time.Duration, index uint64, isLast, isKeyframe bool) error {
+	if p.partBytes == 0 || (!isLast && (end == p.partStart || end+duration-p.partStart <= p.options.PartDuration+time.Millisecond)) {
+		return nil
+	}
+	if err := p.emitPart(end, isLast); err != nil {
+		return err
+	}
+	if p.part.IsIndependent = isKeyframe; isLast {
+		p.startSegment(end, index)
+	}
+	return nil
 }
 
 // getDueDuration has a tolerance that keeps a keyframe interval just below target from doubling the duration.
 func getDueDuration(target time.Duration) time.Duration { return target * 9 / 10 }
 
-// finishPeriod emits the last part, and returns the output time of its end.
-func (p *period) finishPeriod() (time.Duration, error) {
-	clock := p.clocks[p.main]
-	if !clock.hasFrame {
-		return maxAudioLead, nil
+// finishPeriod emits the last part.
+func (p *period) finishPeriod() error {
+	if p.partBytes == 0 {
+		return nil
 	}
-	return clock.dts + clock.duration, p.emitPart(clock.dts+clock.duration, true)
+	if !p.hasStarted {
+		p.startSegment(p.clocks[kindAudio].dts, 0)
+	}
+	return p.emitPart(p.getEndTime(), true)
 }
 
 func (p *period) emitPart(end time.Duration, isLast bool) (err error) {
@@ -191,8 +265,8 @@ func (p *period) emitPart(end time.Duration, isLast bool) (err error) {
 	if part.Body, err = p.container.takePart(end, isLast); err != nil {
 		return err
 	}
-	if p.part, p.partStart = (Part{}), end; isLast {
-		p.segmentStart, p.segmentBytes, p.targetDuration = end, 0, p.options.SegmentDuration
+	if p.part, p.partStart, p.partBytes = (Part{}), end, 0; isLast {
+		p.segmentBytes, p.targetDuration = 0, p.options.SegmentDuration
 	}
 	return p.options.EmitPart(part)
 }

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// probeDuration is how long one track waits for the other. It delays no segment of 2 s.
+	// probeDuration is how long one track waits for another that is not declared. It delays no segment of 2 s.
 	probeDuration = 1800 * time.Millisecond
 	// interleaveDuration is how long audio of the previous format may follow the keyframe that starts a period.
 	interleaveDuration = 450 * time.Millisecond
-	// maxAudioLead is how much audio before its first keyframe a period keeps. It is also the first output time.
-	maxAudioLead = time.Second
+	// maxAudioLead is how much audio before its first picture a period keeps. Chromium does not start tracks that begin 1 s apart.
+	maxAudioLead = 900 * time.Millisecond
 	// maxProbeFrameCount ends a probe of frames whose timestamps do not advance.
 	maxProbeFrameCount = 1024
 )
@@ -26,34 +26,27 @@ type probe struct {
 	// hasOverlappingAudio is true once audio plays during the video. Its format is then that of the period, and not of the previous one.
 	hasOverlappingAudio bool
 	size                int
-	// expectsVideo is true while audio must wait for a keyframe, and waitStart is the first audio since the latest video.
+	// starts and ends are the first and the highest decode time of each kind. The first picture restarts that of the audio.
+	starts, ends [kindCount]time.Duration
+	// expectsVideo is true while audio waits for a picture, for up to maxTrackSilence.
 	expectsVideo bool
-	waitStart    *time.Duration
 }
 
-func (p *probe) addFrame(frame elementary.Frame) {
+// addFrame retains frame. It reports whether it has discarded audio that precedes the first picture.
+func (p *probe) addFrame(frame elementary.Frame) (hasDiscarded bool) {
 	kind := getKind(frame)
-	if p.formats[kindVideo] == nil {
-		if !frame.IsKeyframe {
-			p.expectsVideo, p.waitStart = true, nil
-			return
-		}
-		if p.waitStart == nil {
-			p.waitStart = new(frame.DTS)
-		}
-		p.expectsVideo = kind == kindVideo || (p.expectsVideo && (frame.DTS-*p.waitStart).Abs() < maxTrackSilence)
-		p.discardFrames(func(audio elementary.Frame) bool {
-			isReplaced := kind == kindAudio && (audio.Format != frame.Format || (p.expectsVideo && audio.DTS >= frame.DTS))
-			return isReplaced || (p.expectsVideo && (frame.DTS-audio.DTS).Abs() > maxAudioLead)
-		})
+	if kind == kindVideo && p.formats[kindVideo] == nil {
+		hasDiscarded = p.discardAudio(min(frame.PTS, p.ends[kindAudio]) - maxAudioLead)
+		p.starts[kindAudio] = p.ends[kindAudio]
 	}
-	if p.frames, p.size = append(p.frames, cloneFrame(frame)), p.size+estimateSize(frame); p.formats[kind] == nil || (kind == kindAudio && !p.hasOverlappingAudio) {
-		p.formats[kind] = frame.Format
+	if p.formats[kind] == nil {
+		p.formats[kind], p.starts[kind], p.ends[kind] = frame.Format, frame.DTS, frame.DTS
 	}
-	if kind == kindAudio && p.formats[kindVideo] != nil {
-		delay := frame.DTS - p.getMainFrame().DTS
-		p.hasOverlappingAudio = p.hasOverlappingAudio || (delay >= 0 && delay < interleaveDuration)
+	p.frames, p.size, p.ends[kind] = append(p.frames, frame), p.size+estimateSize(frame), max(p.ends[kind], frame.DTS)
+	if kind == kindAudio && !p.hasOverlappingAudio {
+		p.formats[kindAudio], p.hasOverlappingAudio = frame.Format, p.formats[kindVideo] != nil && frame.DTS >= p.starts[kindVideo]
 	}
+	return hasDiscarded
 }
 
 func cloneFrame(frame elementary.Frame) elementary.Frame {
@@ -64,29 +57,39 @@ func cloneFrame(frame elementary.Frame) elementary.Frame {
 	return frame
 }
 
-// discardFrames requires that p has only audio.
-func (p *probe) discardFrames(isObsolete func(elementary.Frame) bool) {
-	p.frames, p.size, p.formats[kindAudio] = slices.DeleteFunc(p.frames, isObsolete), 0, nil
-	for _, frame := range p.frames {
-		p.size, p.formats[kindAudio] = p.size+estimateSize(frame), frame.Format
+// discardAudio requires that p has only audio. It reports whether there were frames before startTime.
+func (p *probe) discardAudio(startTime time.Duration) bool {
+	count := 0
+	for ; count < len(p.frames) && p.frames[count].DTS < startTime; count++ {
+		p.size -= estimateSize(p.frames[count])
 	}
+	if p.frames = slices.Delete(p.frames, 0, count); len(p.frames) > 0 {
+		p.starts[kindAudio] = p.frames[0].DTS
+	}
+	return count > 0
 }
 
-func (p *probe) canStartPeriod() bool {
-	return p.formats[kindVideo] != nil || (len(p.frames) > 0 && !p.expectsVideo)
+func (p *probe) getMainKind() trackKind {
+	if p.formats[kindVideo] == nil {
+		return kindAudio
+	}
+	return kindVideo
 }
+
+func (p *probe) isWaitingForVideo() bool { return p.expectsVideo && p.formats[kindVideo] == nil }
 
 func (p *probe) isComplete(maxBytes int, duration time.Duration) bool {
 	if p.size > maxBytes || len(p.frames) >= maxProbeFrameCount {
 		return true
 	}
-	if !slices.Contains(p.formats[:], nil) {
+	if p.formats[kindVideo] == nil {
+		if p.expectsVideo {
+			duration = maxTrackSilence
+		}
+		return p.ends[kindAudio]-p.starts[kindAudio] >= duration
+	}
+	if p.formats[kindAudio] != nil {
 		duration = interleaveDuration
 	}
-	return p.canStartPeriod() && (p.frames[len(p.frames)-1].DTS-p.getMainFrame().DTS).Abs() >= duration
-}
-
-// getMainFrame returns the first frame of the main track.
-func (p *probe) getMainFrame() elementary.Frame {
-	return p.frames[max(slices.IndexFunc(p.frames, func(frame elementary.Frame) bool { return getKind(frame) == kindVideo }), 0)]
+	return max(p.ends[kindVideo]-p.starts[kindVideo], p.ends[kindAudio]-p.starts[kindAudio]) >= duration
 }

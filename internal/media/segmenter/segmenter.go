@@ -37,9 +37,17 @@ type Options struct {
 	// PrefersMP4 selects fragmented MP4 also for the codecs that players accept in MPEG-TS.
 	PrefersMP4 bool
 	EmitPart   func(Part) error
+	// ReportWarning, if set, gets the cause of each frame that is dropped, or whose timing is changed.
+	ReportWarning func(cause string)
 
 	// isAligned is true in a Group, whose frames have output times and an elementary.Frame.SegmentIndex that decides the cuts.
 	isAligned bool
+}
+
+func (o Options) reportWarning(cause string) {
+	if o.ReportWarning != nil {
+		o.ReportWarning(cause)
+	}
 }
 
 // subtractStartDelay shortens duration in the first period, but not below minFirstSegmentDuration.
@@ -55,10 +63,13 @@ type Segmenter struct {
 	options Options
 	period  *period // nil while probe collects the first frames of the next one.
 	probe   probe
-	// previousEnd is the output time at which the previous period has ended, or 0.
-	previousEnd time.Duration
-	// offset converts the encoder's times to output times.
-	offset time.Duration
+	clock   inputClock // Unused in a Group of several renditions.
+	order   decodeOrder
+	still   stillPicture
+	// videoFormat is that of the latest keyframe. It is nil while other pictures cannot be decoded.
+	videoFormat *elementary.Format
+	// dropTimeout is the audio that must follow the latest dropped picture for the video to count as stopped.
+	dropTimeout time.Duration
 	// nextIndex is the lowest Part.Index that no segment has.
 	nextIndex uint64
 }
@@ -70,69 +81,164 @@ func New(options Options) *Segmenter {
 
 // WriteFrame emits the parts that frame completes.
 func (s *Segmenter) WriteFrame(frame elementary.Frame) error {
+	if !s.options.isAligned {
+		s.clock.convertFrame(&frame, s.options.reportWarning)
+	}
+	if getKind(frame) == kindAudio {
+		s.dropTimeout = max(s.dropTimeout-getAudioDuration(frame), 0)
+	} else if !s.acceptPicture(&frame) {
+		s.options.reportWarning("pictures that depend on missing ones are dropped up to the next keyframe")
+		s.discardVideo()
+		return nil
+	}
 	if s.period != nil {
 		if s.period.canContinue(frame) {
-			if s.period.isAudioChangeDue(frame) {
-				return s.splitPeriod(frame)
+			if err := s.addFrame(frame); err != nil || getKind(frame) == kindVideo {
+				return err
 			}
-			return s.period.addFrame(frame)
+			return s.writeStillPicture(frame.SegmentIndex)
 		}
 		if err := s.endPeriod(); err != nil {
 			return err
 		}
 	}
-	if s.probe.addFrame(frame); s.probe.isComplete(s.options.MaxSegmentBytes/2, s.options.subtractStartDelay(probeDuration, s.previousEnd == 0)) {
+	s.addToProbe(cloneFrame(frame))
+	if s.probe.isComplete(s.options.MaxSegmentBytes/2, s.options.subtractStartDelay(probeDuration, s.nextIndex == 0)) {
 		return s.startPeriod()
 	}
 	return nil
 }
 
-// IsAwaitingKeyframe reports whether WriteFrame discards video.
-func (s *Segmenter) IsAwaitingKeyframe() bool { return s.period == nil && !s.probe.canStartPeriod() }
+// acceptPicture reports whether frame can be decoded, and then gives it a decode time.
+func (s *Segmenter) acceptPicture(frame *elementary.Frame) bool {
+	if frame.IsKeyframe {
+		s.videoFormat, s.dropTimeout = frame.Format, 0
+	} else if frame.Format != s.videoFormat {
+		return false
+	}
+	if s.order.measureFrame(*frame) {
+		s.order.reassignDecodeTimes(s.probe.frames)
+	}
+	s.order.assignDecodeTime(frame)
+	s.still.recordFrame(*frame)
+	return true
+}
 
-// MarkLoss completes the current segment. The next one starts at a keyframe, with a discontinuity.
-func (s *Segmenter) MarkLoss() error { return s.Flush() }
+// discardVideo drops the pictures up to the next keyframe, which starts a period. The audio continues.
+func (s *Segmenter) discardVideo() {
+	if s.videoFormat, s.dropTimeout = nil, maxTrackSilence/2; s.period != nil {
+		s.period.hasLoss[kindVideo] = true
+	} else if s.probe.expectsVideo = true; s.probe.isWaitingForVideo() && s.probe.discardAudio(s.probe.ends[kindAudio]-probeDuration-maxAudioLead) {
+		s.options.reportWarning(earlyAudioWarning)
+	}
+}
 
-// Flush emits the frames that no part has yet, and ends the period.
-func (s *Segmenter) Flush() error {
-	for s.probe.canStartPeriod() {
+const earlyAudioWarning = "audio that precedes the first keyframe is dropped"
+
+func (s *Segmenter) addToProbe(frame elementary.Frame) {
+	if s.probe.addFrame(frame) {
+		s.options.reportWarning(earlyAudioWarning)
+	}
+}
+
+// addFrame takes a frame that continues the period.
+func (s *Segmenter) addFrame(frame elementary.Frame) error {
+	if !s.period.isAudioChange(frame) {
+		return s.period.addFrame(frame)
+	}
+	if err := s.period.addChangedAudio(frame); err != nil || !s.period.isAudioChangeDue() {
+		return err
+	}
+	return s.writePendingAudio()
+}
+
+// IsAwaitingKeyframe reports whether WriteFrame discards video, or holds audio for it.
+func (s *Segmenter) IsAwaitingKeyframe() bool {
+	return s.dropTimeout > 0 || (s.period == nil && (len(s.probe.frames) == 0 || s.probe.isWaitingForVideo()))
+}
+
+// MarkLoss implements elementary.Sink. The next keyframe has a discontinuity, unless the timestamps show that no audio is missing.
+func (s *Segmenter) MarkLoss(track elementary.Track, _ string) error {
+	if s.period == nil && s.probe.formats[s.probe.getMainKind()] != nil && track.IsVideo == (s.probe.formats[kindVideo] != nil) && !s.probe.isWaitingForVideo() {
 		if err := s.startPeriod(); err != nil {
 			return err
 		}
 	}
-	s.probe = probe{expectsVideo: s.probe.expectsVideo}
+	if track.IsVideo {
+		s.discardVideo()
+	} else if s.period != nil {
+		s.period.hasLoss[kindAudio] = true
+	}
+	return nil
+}
+
+// Flush emits the frames that no part has yet, and ends the period. The next one starts at a keyframe.
+func (s *Segmenter) Flush() error {
+	if s.options.isAligned && s.probe.isWaitingForVideo() { // A rendition with video has no period without it.
+		s.probe = probe{expectsVideo: true}
+	}
+	if s.videoFormat = nil; len(s.probe.frames) > 0 {
+		if err := s.startPeriod(); err != nil {
+			return err
+		}
+	}
+	if s.period != nil {
+		if err := s.writePendingAudio(); err != nil {
+			return err
+		}
+	}
 	return s.endPeriod()
 }
 
-func (s *Segmenter) startPeriod() (err error) {
-	frames, first := s.probe.frames, s.probe.getMainFrame()
-	// The output keeps a gap of the input, but never runs backward.
-	if gap := first.DTS + s.offset - s.previousEnd; !s.options.isAligned && (s.previousEnd == 0 || gap < -maxJitter || gap > maxSegmentDuration) {
-		s.offset = max(s.previousEnd, maxAudioLead) - first.DTS
-	}
-	if s.period, err = s.newPeriod(s.probe.formats); err != nil {
+// startPeriod writes each frame of the probe once: a further period among them starts without another probe.
+func (s *Segmenter) startPeriod() error {
+	collected := s.probe
+	s.probe = probe{}
+	if err := s.replacePeriod(collected.formats); err != nil {
 		return err
 	}
-	s.probe = probe{expectsVideo: s.period.main == kindVideo}
-	return s.writeFrames(frames)
-}
-
-func (s *Segmenter) writeFrames(frames []elementary.Frame) error {
-	for _, frame := range frames {
-		if err := s.WriteFrame(frame); err != nil {
+	for _, frame := range collected.frames {
+		formats, kind := s.period.formats, getKind(frame)
+		if kind == kindAudio && frame.Format != formats[kindAudio] && !s.period.clocks[kindAudio].hasFrame && s.period.main == kindVideo {
+			s.options.reportWarning("audio of the previous format at the start of a period is dropped")
+			continue
+		}
+		if !s.period.canContinue(frame) {
+			if err := s.writePendingAudio(); err != nil {
+				return err
+			}
+			formats = s.period.formats
+			formats[kind] = frame.Format
+			if err := s.replacePeriod(formats); err != nil {
+				return err
+			}
+		}
+		if err := s.addFrame(frame); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Segmenter) endPeriod() (err error) {
-	if ended := s.period; ended != nil {
-		s.period, s.probe.expectsVideo = nil, ended.main == kindVideo && !ended.hasStopped(kindVideo)
-		s.previousEnd, err = ended.finishPeriod()
-		for _, frame := range ended.pendingAudio {
-			s.probe.addFrame(frame)
+// replacePeriod requires that the current period, if any, has no pending audio.
+func (s *Segmenter) replacePeriod(formats [kindCount]*elementary.Format) (err error) {
+	if s.period != nil {
+		if err := s.period.finishPeriod(); err != nil {
+			return err
 		}
 	}
+	s.period, err = s.newPeriod(formats)
 	return err
+}
+
+func (s *Segmenter) endPeriod() error {
+	ended := s.period
+	if ended == nil {
+		return nil
+	}
+	s.period, s.probe.expectsVideo = nil, ended.main == kindVideo
+	for _, frame := range ended.pendingAudio {
+		s.addToProbe(frame)
+	}
+	return ended.finishPeriod()
 }

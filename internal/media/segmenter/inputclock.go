@@ -1,0 +1,61 @@
+package segmenter
+
+import (
+	"fmt"
+	"time"
+
+	"bitlark.example/bitlark/internal/media/elementary"
+)
+
+// firstOutputTime leaves room for tracks that start before the first frame's.
+const firstOutputTime = maxTrackSilence + 2*maxTimestampStep
+
+// inputClock converts the encoder's times of all tracks to output times without jumps. It keeps the distance between two tracks
+// up to maxTrackSilence. The tracks may reach a jump at different moments, so each keeps its offset while its own timestamps continue.
+type inputClock struct {
+	// offset is that of the latest jump.
+	offset time.Duration
+	tracks map[elementary.Track]*trackOffset
+	// newest and newestVideo are the highest output decode times.
+	newest, newestVideo time.Duration
+}
+
+type trackOffset struct {
+	offset time.Duration
+	// lastDTS is the highest output time, and duration the step to it. seenAt was inputClock.newest then.
+	lastDTS, duration, seenAt time.Duration
+}
+
+// convertFrame also sets frame.FollowsJump.
+func (c *inputClock) convertFrame(frame *elementary.Frame, reportWarning func(cause string)) {
+	if c.tracks == nil {
+		c.tracks, c.offset, c.newest, c.newestVideo = make(map[elementary.Track]*trackOffset), firstOutputTime-frame.DTS, firstOutputTime, firstOutputTime
+	}
+	name := frame.GetTrack()
+	track := c.tracks[name]
+	if track == nil {
+		track = &trackOffset{offset: c.offset, duration: elementary.DefaultFrameDuration}
+		if distance := frame.DTS + c.offset - c.newest; distance.Abs() > maxTrackSilence {
+			track.offset -= distance
+			reportWarning(fmt.Sprintf("the timestamps of two tracks are %v apart, so the tracks are aligned by their arrival", distance.Abs().Round(time.Second)))
+		}
+		c.tracks[name], track.lastDTS = track, frame.DTS+track.offset
+	} else {
+		// A track follows the latest jump of another as soon as that brings it closer to its expected time.
+		expectedOffset, previousOffset := track.lastDTS+max(track.duration, c.newest-track.seenAt)-frame.DTS, track.offset
+		if (c.offset - expectedOffset).Abs() < (track.offset - expectedOffset).Abs() {
+			track.offset = c.offset
+		}
+		if dts := frame.DTS + track.offset; dts < track.lastDTS-maxTimestampStep || dts > c.newest+maxTrackSilence {
+			track.offset, c.offset = expectedOffset, expectedOffset
+		}
+		frame.FollowsJump = track.offset != previousOffset
+	}
+	if frame.DTS, frame.PTS = frame.DTS+track.offset, frame.PTS+track.offset; frame.DTS > track.lastDTS {
+		track.lastDTS, track.duration = frame.DTS, min(frame.DTS-track.lastDTS, maxTimestampStep)
+	}
+	if c.newest = max(c.newest, frame.DTS); name.IsVideo {
+		c.newestVideo = max(c.newestVideo, frame.DTS)
+	}
+	track.seenAt = c.newest
+}
