@@ -23,5 +23,5 @@ func (c *IngressCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if c.Process.Check {
 		return printSettings(parsed, node.CheckIngressCredentials(c.Settings))
 	}
-	return node.RunIngress(ctx, c.Settings, c.Process.newEnvironment(nil))
+	return node.RunIngress(ctx, c.Settings, c.Process.newEnvironment(c.Settings.ID, nil))
 }

@@ -55,7 +55,7 @@ func main() {
 	parsed := kong.Parse(&commands{},
 		kong.Name("bitlark"),
 		kong.Description("Bitlark is a live video delivery network."),
-		kong.DefaultEnvars("BITLARK"),
+		config.NewEnvironmentVariables(),
 		config.NewPathMapper(),
 		config.NewIntegerMapper(),
 		kong.ShortUsageOnError(),

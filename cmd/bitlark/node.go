@@ -21,9 +21,10 @@ type processFlags struct {
 	Check    bool        `help:"Check the settings and the files that they name, print the settings, and exit." env:"-"`
 }
 
-func (f processFlags) newEnvironment(terminated terminationSignal) node.Environment {
+func (f processFlags) newEnvironment(id string, terminated terminationSignal) node.Environment {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel, ReplaceAttr: redaction.RedactAttribute}))
-	slog.SetDefault(logger)
+	slog.SetDefault(logger.With("node", id))
+	slog.SetDefault(logger.With("node", id)) // Libraries, and the readers of state files, have no other.
 	return node.Environment{Logger: logger, StopRequested: terminated, Files: new(node.LoadedFiles), Frontend: node.NewFrontend()}
 }
 
@@ -53,7 +54,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 		return checkServer(parsed, c.Settings)
 	}
 	heap.LimitGarbage()
-	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(terminated))
+	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(c.Settings.ID, terminated))
 }
 
 // DirectoryCommand runs a directory node.
@@ -71,7 +72,7 @@ func (c *DirectoryCommand) Run(ctx context.Context, terminated terminationSignal
 		return checkDirectory(parsed, c.Settings)
 	}
 	defer heap.AllocateBallast()()
-	environment := c.Process.newEnvironment(terminated)
+	environment := c.Process.newEnvironment(c.Settings.ID, terminated)
 	host.YieldToServers(environment.Logger)
 	return runNode(ctx, new(node.DirectoryProcess).RunDirectory, c.Settings, environment)
 }
@@ -90,5 +91,5 @@ func (c *MetadataCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if c.Process.Check {
 		return printSettings(parsed, node.CheckCommonCredentials(c.Settings.Common))
 	}
-	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment(nil))
+	return node.RunMetadata(ctx, c.Settings, c.Process.newEnvironment(c.Settings.ID, nil))
 }

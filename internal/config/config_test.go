@@ -35,7 +35,7 @@ func parseServer(t *testing.T, content string, arguments ...string) (Server, err
 			Check    bool   `env:"-"`
 		} `cmd:""`
 	}
-	parser := kong.Must(&commands, kong.DefaultEnvars("BITLARK"), NewIntegerMapper())
+	parser := kong.Must(&commands, NewEnvironmentVariables(), NewIntegerMapper())
 	if _, err := parser.Parse(append([]string{"server", "--config", writeFile(t, content)}, arguments...)); err != nil {
 		return Server{}, err
 	}

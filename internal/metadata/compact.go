@@ -49,3 +49,6 @@ func (m *Maintenance) ReclaimSpace(ctx context.Context) error {
 	}
 	return nil
 }
+
+// IsEtcdFull reports whether etcd has the alarm by which it refuses writes. It returns false if etcd does not answer.
+func (c *Client) IsEtcdFull(ctx context.Context) bool { return c.etcd.StartAlarmCheck(ctx)() }

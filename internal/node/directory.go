@@ -68,6 +68,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	m.addInternalRoutes(admin.Protocol, adminService.NewInternalHandler())
 	m.addEventServices(mux, settings.WebhookURLs, files.webhookSigner)
 	m.addServices(service.Run, adminService.RunRanking, m.metadata.RunGarbageCollection)
+	m.monitorEtcdAlarm()
 	m.waitUntilReady = service.WaitUntilReady
 	return m.runServices(ctx, admin.ConfirmCallers(mux), func(ctx context.Context) error {
 		m.finishRequests(ctx, maxFinishTime)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/access/privacy"
@@ -50,6 +51,7 @@ type member struct {
 	waitForDetachedFiles func(context.Context)
 	// isRecovering reports whether the server has started after a loss of etcd's data, and has had no lease from etcd since.
 	isRecovering func() bool
+	isEtcdFull   atomic.Bool
 	tcp          tcpSettings
 	// services run until the node stops; an error in one stops all.
 	services []func(context.Context) error

@@ -18,6 +18,9 @@ func (m *member) ListWarnings() []string {
 	if m.isRecovering() {
 		warnings = append(warnings, recoveryWarning)
 	}
+	if m.isEtcdFull.Load() {
+		warnings = append(warnings, etcdFullWarning)
+	}
 	if err := m.metadata.CheckHistoryIntact(); err != nil {
 		return append(warnings, err.Error())
 	}

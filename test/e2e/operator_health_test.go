@@ -96,6 +96,13 @@ func TestFullEtcdIsReportedAndRecovers(t *testing.T) {
 		if actual := readNodeMetric(t, c.GetNode("metadata-0"), "bitlark_node_etcd_alarms"); actual != expected {
 			t.Errorf("bitlark_node_etcd_alarms = %v, expected %v", actual, expected)
 		}
+		testwait.WaitUntil(t, progressTimeout, func() error { // An external etcd has no metadata node.
+			actual, status := readNodeMetric(t, c.GetNode("directory-0-0"), "bitlark_node_etcd_alarms"), c.RunCommand("status")
+			if actual != expected || strings.Contains(status, "etcd is full") != (expected > 0) {
+				return fmt.Errorf("the directory node has %v alarms, expected %v and a matching status:\n%s", actual, expected, status)
+			}
+			return nil
+		})
 	}
 	checkAlarmCount(1)
 	c.RunCommand("etcd", "compact")
