@@ -8,6 +8,7 @@
 //   - The reader never waits for the cluster, so a failover does not reach the encoder.
 //   - The uploader skips only the rest of a segment that the cluster has closed or abandoned. If a part is unsaved for
 //     client.DefaultMaxBacklog, the connection closes.
+//   - Heartbeats carry the cause of dropped input, and of a close for invalid input, to the stream's health.
 //   - Only the encoder's clean stop ends the broadcast. After any other end, viewers wait for its next connection.
 //   - The broadcast is active only while frames arrive, so the cluster can replace that of a half-open connection.
 //

@@ -5,7 +5,7 @@
 // The cutter of bitlark publish takes packets of 188 bytes, and cuts between them, so it keeps every program, track and
 // frame. Cuts follow the video track with the lowest PID, or else an audio track. A segment ends at the first keyframe
 // after 90% of the target duration. It starts with the program tables, and an H.264 or H.265 keyframe that lacks
-// parameter sets gets the latest ones.
+// parameter sets gets the latest one of each ID.
 //
 // A new segment has a discontinuity in these cases:
 //
@@ -24,4 +24,5 @@
 // # Inspection
 //
 // Inspection names H.264, HEVC, AAC, MPEG audio, Opus, AC-3 and E-AC-3, and in MP4 also AV1, VP9, FLAC and ALAC.
+// A panic of its parsers gives the result of an unknown format.
 package media

@@ -248,7 +248,7 @@ func (s *source) splitFrame(frame *sourceFrame, layout string, carries map[bool]
 		}
 		data, carries[frame.isVideo] = carries[frame.isVideo]+data[:end], data[end:]
 	case "sparse":
-		if !isAtEdge && !(frame.isVideo && (frame.isKeyframe || s.hasReordering)) && s.IntN(3) == 0 {
+		if !isAtEdge && (!frame.isVideo || (!frame.isKeyframe && !s.hasReordering)) && s.IntN(3) == 0 {
 			frame = nil
 		}
 	}

@@ -5,6 +5,7 @@
 // goroutines whose panics nobody can recover (journal/ingress-srt-receiver.md). The invariants are:
 //
 //   - A panic ends one connection, or drops one handshake.
+//   - A shutdown packet is a clean stop only if the caller has answered a recent acknowledgement, or never answers any.
 //   - A caller has no state before it returns its cookie.
 //   - Payloads reach the demultiplexer in order and without delay. A missing one is awaited for the latency or 1 s,
 //     whichever is longer, and then marked as lost.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"golang.org/x/crypto/cryptobyte"
@@ -32,7 +31,6 @@ type NALParser struct {
 	sequenceUnit                      []byte
 	sequence                          string
 	hasSkippedKeyframe, hasKeyPicture bool
-	lastDTS                           time.Duration
 	// prefix has the units of payloads without a picture, such as SEI. They belong to the next picture.
 	prefix       [][]byte
 	prefixBytes  int
@@ -131,11 +129,12 @@ func (p *NALParser) parseUnits(units [][]byte, payload Payload, sink Sink) error
 		return err
 	}
 	slice := units[sliceIndex]
-	frame := Frame{DTS: payload.DTS, PTS: payload.PTS, IsContinuation: payload.DTS == p.lastDTS && !isFirstSlice(slice, p.IsHEVC)}
-	p.frame, p.prefix, p.prefixBytes, p.lastDTS = append(append(p.frame[:0], p.prefix...), units[:sliceIndex]...), nil, 0, payload.DTS
+	isDelimiter := func(unit []byte) bool { return classifyUnit(unit, p.IsHEVC) == roleDelimiter }
+	frame := Frame{DTS: payload.DTS, PTS: payload.PTS, IsContinuation: !isFirstSlice(slice, p.IsHEVC) && !slices.ContainsFunc(units[:sliceIndex], isDelimiter)}
+	p.frame, p.prefix, p.prefixBytes = append(append(p.frame[:0], p.prefix...), units[:sliceIndex]...), nil, 0
 	frame.IsKeyframe = !frame.IsContinuation && p.isKeyframe(p.frame, slice, payload.HasKeyframeFlag)
 	if frame.IsContinuation = frame.IsContinuation || (payload.IsUntimed && !frame.IsKeyframe); !frame.IsContinuation {
-		p.frame = slices.DeleteFunc(p.frame, func(unit []byte) bool { return classifyUnit(unit, p.IsHEVC) == roleDelimiter })
+		p.frame = slices.DeleteFunc(p.frame, isDelimiter)
 	}
 	if frame.IsKeyframe {
 		if err := p.updateFormat(slice); err != nil {

@@ -1,15 +1,14 @@
 // Package segmenter turns frames into parts, and the parts into segments.
 //
-// A period is a sequence of frames with constant formats and continuous timestamps. It starts at a keyframe of its
-// main track, which is the video, or the audio if there is no video. A period consists of segments, and a segment of
-// parts. The invariants are:
+// A period is a sequence of frames with constant formats. Its main track is the video, or the audio if there is no video.
+// A period consists of segments, and a segment of parts. The invariants are:
 //
 //   - A part contains only whole frames, and the concatenated parts of a segment are a complete file.
 //   - A segment starts at a keyframe, unless the previous one has reached the size or duration limit, or the
 //     audio has changed between keyframes. In the latter case the period also starts without one.
-//   - Within a period, every frame of its tracks is written. A loss, a timestamp jump and a change
-//     of tracks or formats end the period, and the first part of the next one is marked as a discontinuity.
-//     Audio that starts late joins a period of MPEG-TS, which then ends at the next keyframe.
+//   - Every frame that can be decoded is written, and Options.ReportWarning gets the cause of each exception. A loss in one
+//     track costs no frame of the other.
+//   - The first part of each period but the first is marked as a discontinuity.
 //   - The Segmenter reads no clock, so its output depends only on its input.
 //
 // A Group has one Segmenter for each rendition, and tells them where to cut. Its invariants are:
@@ -22,12 +21,15 @@
 //
 // # Irregular input
 //
-//   - After a loss, or timestamps that fall or jump by over 1 s (10 s without audio), the next period starts at a
-//     keyframe.
-//   - Audio that starts over 1.8 s late joins the current MPEG-TS segment, and the next keyframe has a discontinuity.
+//   - After a loss of video, pictures are dropped up to the next keyframe, which starts a period. So does the keyframe after a loss of
+//     audio, a pause of over 1 s in the audio, or timestamps that fall by over 1 s or jump by over 10 s. The output omits such jumps.
+//   - Tracks whose first timestamps are over 10 s apart are aligned by their arrival.
+//   - Video whose timestamps are presentation times gets decode times.
+//   - Audio waits 10 s for the first keyframe of declared video, and 0.9 s of it before that keyframe are kept.
+//   - Audio that starts over 1.8 s late joins the current MPEG-TS segment, and the next keyframe starts a period.
 //   - Audio that changes its format alone, or starts late in MP4, starts a period. Unless a keyframe follows within 450
 //     ms, that period starts without one, and browsers may skip its first segment.
-//   - After a pause of the audio of over 1 s, the next keyframe has a discontinuity.
-//   - A track that stops for 10 s is removed, and the other continues in a new period.
+//   - Audio that stops for 10 s is removed at the next keyframe.
+//   - While video pauses, the audio ends the parts and counts in the duration. After 10 s, the last keyframe is repeated until the next one.
 //   - After 30 s or the size limit without a keyframe, a segment starts without one.
 package segmenter

@@ -81,6 +81,8 @@ func (g *Group) DeclareTrack(track elementary.Track) (isUsed bool, err error) {
 	} else if len(g.listTracks(track.IsVideo)) == 0 && (!track.IsVideo || len(g.renditions) == 1) {
 		if g.declared[track] = true; !track.IsVideo {
 			g.sharedAudio = track
+		} else {
+			g.renditions[0].probe.expectsVideo = true
 		}
 	}
 	return g.declared[track], nil

@@ -1,6 +1,7 @@
 package segmenter
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -41,12 +42,16 @@ func (c *inputClock) convertFrame(frame *elementary.Frame, reportWarning func(ca
 		}
 		c.tracks[name], track.lastDTS = track, frame.DTS+track.offset
 	} else {
-		// A track follows the latest jump of another as soon as that brings it closer to its expected time.
 		expectedOffset, previousOffset := track.lastDTS+max(track.duration, c.newest-track.seenAt)-frame.DTS, track.offset
-		if (c.offset - expectedOffset).Abs() < (track.offset - expectedOffset).Abs() {
-			track.offset = c.offset
+		canFollow := func(offset time.Duration) bool {
+			return frame.DTS+offset >= track.lastDTS-maxTimestampStep && frame.DTS+offset <= c.newest+maxTrackSilence
 		}
-		if dts := frame.DTS + track.offset; dts < track.lastDTS-maxTimestampStep || dts > c.newest+maxTrackSilence {
+		if (track.offset - expectedOffset).Abs() > maxTimestampStep/2 {
+			if nearest := c.findNearestOffset(expectedOffset); (nearest-expectedOffset).Abs() <= maxTimestampStep || !canFollow(track.offset) {
+				track.offset = nearest
+			}
+		}
+		if !canFollow(track.offset) {
 			track.offset, c.offset = expectedOffset, expectedOffset
 		}
 		frame.FollowsJump = track.offset != previousOffset
@@ -58,4 +63,15 @@ func (c *inputClock) convertFrame(frame *elementary.Frame, reportWarning func(ca
 		c.newestVideo = max(c.newestVideo, frame.DTS)
 	}
 	track.seenAt = c.newest
+}
+
+// findNearestOffset lets a track that jumps to the clock of another keep its exact distance from that one.
+func (c *inputClock) findNearestOffset(expected time.Duration) time.Duration {
+	nearest := c.offset
+	for _, track := range c.tracks {
+		if cmp.Or(cmp.Compare((track.offset-expected).Abs(), (nearest-expected).Abs()), cmp.Compare(track.offset, nearest)) < 0 {
+			nearest = track.offset
+		}
+	}
+	return nearest
 }
