@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -29,6 +30,8 @@ type attempt struct {
 	request *http.Request
 	// sendAt is retry.Step.SendAt.
 	sendAt time.Duration
+	// hedgesDial is retry.Step.HedgesDial. A dial may outlive its request.
+	hedgesDial atomic.Bool
 	// transferValue is the value of api.HeaderTransfer in request.
 	transferValue [1]string
 	// keepAliveValue asks for 102 responses, and preferValue for no hold.
@@ -48,6 +51,7 @@ func (v *Viewer) startAttempt(step retry.Step[origin]) *attempt {
 		target = v.buildLiveURL(step, &v.options)
 	}
 	started.id, started.sendAt, started.transferValue[0] = step.Attempt, step.SendAt, api.FormatTransferReport(v.lastTransfer)
+	started.hedgesDial.Store(step.HedgesDial)
 	started.request.URL, started.request.Host = target, target.Host
 	if delete(started.request.Header, "Prefer"); step.SkipsHold {
 		started.request.Header["Prefer"] = started.preferValue[:]
@@ -74,6 +78,7 @@ func (v *Viewer) newAttempt() *attempt {
 	recordHandshake := func(isConfirmed bool) {
 		a.recordEvent(func(now time.Duration, id retry.AttemptID) { v.policy.RecordHandshake(now, id, isConfirmed) })
 	}
+	ctx = context.WithValue(ctx, hedgesDialKey{}, &a.hedgesDial)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) { a.recordEvent(v.policy.RecordDial) },
 		ConnectDone: func(_, _ string, err error) {
@@ -188,7 +193,7 @@ func (v *Viewer) handleFailure(now time.Duration, failed *attempt, err error) er
 	case errors.Is(err, ErrDigestMismatch):
 		v.policy.RecordInvalidResponse(now, failed.id)
 	case isRefusal:
-		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneral)
+		v.policy.RecordRefusal(now, failed.id, problem.RetryAfter, isGeneral || problem.IsGeneral)
 	case isTransient(err):
 		v.policy.RecordFailure(now, failed.id)
 	case isEndStatus(problem.Status) && v.raid.target != "": // The raid starts early.

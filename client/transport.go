@@ -6,11 +6,15 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"bitlark.example/bitlark/internal/transport/hedgeddial"
 )
 
 type requestContextKey struct{}
+
+// hedgesDialKey is the context key of an *atomic.Bool that permits a second dial. A request without one permits it.
+type hedgesDialKey struct{}
 
 // viewerTransport passes each request's context to the dialers of its http.Transport.
 type viewerTransport struct {
@@ -21,7 +25,8 @@ type viewerTransport struct {
 
 // NewViewerTransport returns a clone of base on which a canceled request also ends its handshake.
 // An http.Transport completes that handshake for later use, which adds load to a slow node.
-// A TCP handshake without an answer after 60 ms gets a second dial, and the first connection wins.
+// A TCP handshake without an answer after 60 ms gets a second dial, and the first connection wins. A Viewer
+// omits it once its handshakes are late.
 func NewViewerTransport(base *http.Transport) http.RoundTripper {
 	transport := base.Clone()
 	dial, dialTLS := transport.DialContext, transport.DialTLSContext
@@ -54,6 +59,9 @@ type dialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 func hedgeDials(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if hedgesDial, isSet := ctx.Value(hedgesDialKey{}).(*atomic.Bool); isSet && !hedgesDial.Load() {
+			return dial(ctx, network, address)
+		}
 		return hedgeddial.HedgeDial(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, network, address) })
 	}
 }

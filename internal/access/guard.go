@@ -77,8 +77,11 @@ func (g *Guard) authorizeResponse(request *http.Request, stream string, takedown
 	defer cancel()
 	lease := g.Leases.waitForLease(ctx, stream)
 	if !lease.IsValid() {
-		return fmt.Errorf("server %s cannot tell whether stream %s is private or taken down: no majority of the stream's servers answers, and %w",
+		refusal := api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"server %s cannot tell whether stream %s is private or taken down: no majority of the stream's servers answers, and %v",
 			g.Self, stream, cmp.Or(*g.Leases.renewalErr.Load(), errEtcdSilent))
+		refusal.IsGeneral = true // A lease comes with each proof, so the stream's other replicas lack one too.
+		return refusal
 	}
 	if lease.Policy.TakedownEpoch != takedownEpoch { // The handler may have selected its segment before that.
 		return fmt.Errorf("server %s has learned of a takedown of stream %s during this request", g.Self, stream)

@@ -82,6 +82,9 @@ func TestLeaseFromEtcdExpiresWithinTheFreshnessBound(t *testing.T) {
 		if response := s.expectStatus(t, livePath, writeMedia, http.StatusServiceUnavailable); !strings.Contains(response.Body.String(), "server-7") {
 			t.Errorf("refusal = %s, expected the cause of the failed renewal", response.Body)
 		}
+		if response := s.expectStatus(t, livePath, writeMedia, http.StatusServiceUnavailable); !strings.Contains(response.Body.String(), `"general":true`) {
+			t.Errorf("refusal = %s, expected a general one, after which a viewer keeps its connection", response.Body)
+		}
 	})
 }
 

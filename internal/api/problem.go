@@ -48,6 +48,8 @@ type Problem struct {
 	Detail string      `json:"detail"`
 	// Version is the current version in a ProblemVersionConflict or ProblemVersionRequired.
 	Version string `json:"version,omitempty"`
+	// IsGeneral is true in a 503 whose cause other servers probably share. A viewer should ask the same server again.
+	IsGeneral bool `json:"general,omitempty"`
 	// RetryAfter is sent as the Retry-After header, rounded up to whole seconds.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -82,6 +82,17 @@ func (s *Session) completeMove() error {
 	return redirect
 }
 
+// returnMovedViewer returns a *Redirect to the source of the viewer's planned move, or nil if this server has answered the viewer
+// since. The source still has the slot, whereas a partition may have begun here after the reservation, and other servers may be full.
+func (s *Session) returnMovedViewer() error {
+	if s.slot == nil || s.FollowsStale || s.Hops >= api.MaxHops {
+		return nil
+	}
+	var source cluster.NodeID
+	s.slot.applyUpdate(func(reserved *slot) { source = reserved.formerServer })
+	return s.redirectToSlot(source, api.RedirectReasonMove)
+}
+
 // isOutdatedArrival reports whether the viewer has returned from server. After a pause, that server
 // still answers the request that the viewer has given up. The slot here then registers again, so that it is the newer one.
 func (s *Service) isOutdatedArrival(viewerID uint64, server cluster.NodeID) (isOutdated bool) {

@@ -82,9 +82,22 @@
 // partitioned if the directory nodes have no summary of the last second from two or more other regions, and the server
 // hears none of their servers. A saturated server concludes neither.
 //
-// A partitioned server waits for no proof, replica or lookup. From a proof age of MaxFirstProofAge it redirects each
-// viewer to its first standby outside the partition, and new viewers to servers at random, which treat them as an entry
-// server does.
+// A partitioned server waits for no proof, replica or lookup. From a proof age of MaxFirstProofAge it redirects new
+// viewers to servers at random, which treat them as an entry server does. It redirects each admitted viewer to its first
+// standby outside the partition, at an age that the viewer's ID spreads evenly from there to MaxProofAge.
+//
+// # Queues in the network
+//
+// Options.GetQueueDelay tells a queue from a failure. A handshake costs the packets of about four deliveries, so behind
+// a queue a server causes as few as it can (congestion.go). From minQueueDelay:
+//
+//   - A hold counts from the viewer's previous response, so that its 204 precedes the viewer's timeout.
+//   - A partitioned server refuses the admitted viewers that it would release before MaxProofAge, other than HLS players.
+//     Their hints spread the evacuation over maxEvacuationHint more.
+//   - A refusal for a stale replica is general (api.Problem.IsGeneral), as under CPU saturation.
+//   - No viewer moves back to its own region.
+//
+// From minCongestionDelay, a stale replica causes no redirect and no lookup, and lost bodies are not announced.
 //
 // # Parts
 //
@@ -106,7 +119,7 @@
 //
 // The server reserves a slot on the target, for MoveLease, and then redirects the viewer: an HLS player at the start of
 // a reload, and others after one more response. The old slot stays until the target has answered, so the viewer can
-// return, up to maxReturnCount times. A viewer for which no server has room stays.
+// return, up to maxReturnCount times. A target that cannot serve it sends it back. A viewer for which no server has room stays.
 //
 // Except in a drain, a server starts at most maxMovesPerRound moves in each maintenanceInterval, and none while either
 // end limits handshakes.

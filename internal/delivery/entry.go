@@ -9,16 +9,22 @@ import (
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // admitViewer starts the replica if necessary, and attaches the session to a new slot.
 func (s *Session) admitViewer(ctx context.Context) error {
 	service, options := s.service, &s.service.options
-	if s.isResume() && !s.isReservation {
+	// A viewer that repeats its request on an open connection stands for no waiting handshake.
+	hasHandshake := !s.isReservation && httpserver.IsFirstRequest(ctx)
+	if s.isResume() && hasHandshake {
 		options.Scheduler.RecordResume()
 	}
 	hasAdmissionHold := s.kind == placement.ViewerNew && options.Router.HasWaitingViewers(s.getRegion())
 	if hasAdmissionHold || (!s.hasSlot && !service.slots.checkCapacity(s.kind)) {
+		if hasHandshake {
+			service.refusedHandshakeCount.Add(1)
+		}
 		return causeFull
 	}
 	hasReplica := options.Hub.HasReplica(s.resolveKey())

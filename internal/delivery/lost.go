@@ -25,6 +25,12 @@ const minNoticeCount = 32
 // server that refuses the repetition ends that slot. If the body completes, the request is not repeated.
 type lostBodies map[string]map[uint64]uint64
 
+// lostRequest is the latest announcement of a request. viewer has the ID and the server of its slot.
+type lostRequest struct {
+	viewer    token.Claims
+	expiresAt time.Time
+}
+
 // addSlot requires added.mu.
 func (l lostBodies) addSlot(added *slot) {
 	for _, key := range added.lostKeys {
@@ -45,11 +51,15 @@ func (p *poll) computeRequestKey(joinAddress netip.Addr, userAgent string) uint6
 	return p.claims.ViewerID + p.after + xxh3.HashString(p.Rendition)
 }
 
-// announceLostBodies tells the servers that are nearest to each region, including all of that region.
+// announceLostBodies tells the servers that are nearest to each region, including all of that region. In a congested
+// network bodies are late on every link, and each server would tell all others.
 func (s *Service) announceLostBodies(lost lostBodies) {
 	roster := s.options.Roster.GetRoster()
 	for region, viewerIDs := range lost {
 		s.recordLostBodies(s.options.Self.ID, viewerIDs)
+		if s.isNetworkCongested() {
+			continue
+		}
 		if _, isKnown := roster.GetCoordinates(region); !isKnown {
 			region = s.options.Self.Region
 		}
@@ -89,24 +99,31 @@ func (s *Service) sendLostBodies(to cluster.NodeID, viewerIDs map[uint64]uint64)
 // recordLostBodies answers an empty notice with all that this server knows.
 func (s *Service) recordLostBodies(server cluster.NodeID, viewerIDs map[uint64]uint64) {
 	if len(viewerIDs) == 0 {
-		for key, viewer := range s.lostRequests.Range {
-			s.sendLostBodies(server, map[uint64]uint64{key.(uint64): viewer.(*token.Claims).ViewerID})
+		for key, request := range s.lostRequests.Range {
+			s.sendLostBodies(server, map[uint64]uint64{key.(uint64): request.(*lostRequest).viewer.ViewerID})
 		}
 	}
+	expiresAt := time.Now().Add(timeouts.SilenceTimeout)
 	for key, viewerID := range viewerIDs {
-		viewer := &token.Claims{ViewerID: viewerID, Server: server}
-		s.lostRequests.Store(key, viewer)
-		time.AfterFunc(timeouts.SilenceTimeout, func() { s.lostRequests.CompareAndDelete(key, viewer) })
+		s.lostRequests.Store(key, &lostRequest{token.Claims{ViewerID: viewerID, Server: server}, expiresAt})
+	}
+}
+
+func (s *Service) expireLostRequests(now time.Time) {
+	for key, request := range s.lostRequests.Range {
+		if !now.Before(request.(*lostRequest).expiresAt) {
+			s.lostRequests.CompareAndDelete(key, request)
+		}
 	}
 }
 
 // refuseLostRequest returns a refusal if the request repeats one that was announced.
 func (p *poll) refuseLostRequest() error {
-	viewer, isLost := p.service.lostRequests.LoadAndDelete(p.requestKey)
-	if !isLost {
+	request, isLost := p.service.lostRequests.LoadAndDelete(p.requestKey)
+	if !isLost || !p.receivedAt.Before(request.(*lostRequest).expiresAt) {
 		return nil
 	}
-	p.service.ReleaseSlot(*viewer.(*token.Claims))
+	p.service.ReleaseSlot(request.(*lostRequest).viewer)
 	return p.newSlowLinkProblem("the previous body of stream %s missed its deadline on this link",
 		p.Stream).WithRetryAfter(timeouts.SlowLinkRetryDelay)
 }

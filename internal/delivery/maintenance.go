@@ -17,6 +17,7 @@ const maintenanceInterval = timeouts.ProofInterval
 func (s *Service) maintainSlots(now time.Time, round uint64) {
 	load, table, lost := s.GetLoad(), s.slots, lostBodies{}
 	defer s.announceLostBodies(lost)
+	s.expireLostRequests(now)
 	hasAdmissionHold, repairBps := s.options.Router.HasWaitingViewers(s.options.Self.Region), s.options.GetRepairBps()
 	repair, cpuBacklog := s.sampleRepair(), s.options.Scheduler.GetCPUBacklog()
 	isRecovering := s.options.IsRecovering != nil && s.options.IsRecovering()
@@ -27,7 +28,9 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	table.budget.ObserveRepair(now, repair)
 	table.budget.ObserveCPUBacklog(cpuBacklog)
 	if s.options.SampleCPU != nil {
-		table.budget.ObserveCPUUse(now, s.options.SampleCPU())
+		sample := s.options.SampleCPU()
+		sample.RefusedHandshakeCount = s.refusedHandshakeCount.Load()
+		table.budget.ObserveCPUUse(now, sample)
 	}
 	table.budget.ObserveCongestion(s.options.IsCongested())
 	s.evictViewers(now)
@@ -37,6 +40,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	copyBps := s.options.GetCopyBps()
 	s.options.Scheduler.SetRequiredRates(copyBps, repair.RequiredBps)
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
+	moves.allowsReturns = !s.hasNetworkQueue()
 	var demand linkDemand
 	// After a pause of this server, its viewers count for no longer than their slots could last.
 	sampledFrom := timing.GetLater(table.sampledAt, now.Add(-timeouts.SlotLease))

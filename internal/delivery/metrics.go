@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -23,7 +25,9 @@ type metrics struct {
 	segmentAge        prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, getLoad func() placement.ServerLoad, countAudience func() int) *metrics {
+func newMetrics(
+	registerer prometheus.Registerer, getLoad func() placement.ServerLoad, countAudience func() int, getQueueDelay func() time.Duration,
+) *metrics {
 	const prefix = "bitlark_delivery_"
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(placement.ServerLoad) int64) {
@@ -33,6 +37,9 @@ func newMetrics(registerer prometheus.Registerer, getLoad func() placement.Serve
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: prefix + "audience", Help: "Admitted viewers. A viewer that is moving counts on one server.",
 	}, func() float64 { return float64(countAudience()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "network_queue_seconds", Help: "Delay of most peers' messages beyond that of their paths.",
+	}, func() float64 { return getQueueDelay().Seconds() })
 	addGauge("viewers", "Slots, including those that are reserved for a move.", func(load placement.ServerLoad) int64 {
 		return int64(load.ViewerCount)
 	})

@@ -29,6 +29,8 @@ type moveCandidates struct {
 	region string
 	// isDraining is true if the server waits for the departure of every viewer.
 	isDraining bool
+	// allowsReturns is false while the handshakes of viewers that return to their region would wait in a queue of the network.
+	allowsReturns bool
 	// due are on a draining replica, or belong to another region. others move only from an overfull server.
 	due, others []*slot
 	// movingBps is the rate of the slots whose move has started.
@@ -38,7 +40,7 @@ type moveCandidates struct {
 // addSlot requires added.mu.
 func (m *moveCandidates) addSlot(now time.Time, added *slot) {
 	list := &m.others
-	if added.audience.replica.IsDraining() || added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
+	if added.audience.replica.IsDraining() || m.allowsReturns && added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
 		list = &m.due
 	}
 	if len(*list) < maxMovesPerRound && added.formerServer == "" && m.canMove(now, added) {

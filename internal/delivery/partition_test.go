@@ -82,8 +82,10 @@ func TestPartitionedServerSendsItsViewersToTheirStandby(t *testing.T) {
 			cutAt := time.Now()
 			released := f.pollUntilReleased(joined.next)
 			expected := strings.Split(joined.Header().Get(api.HeaderStandby), ", ")[standbyIndex]
-			if elapsed := time.Since(cutAt); "http://"+getRedirectHost(released) != expected || elapsed != timeouts.MaxFirstProofAge {
-				t.Fatalf("contact %d: %d to %q after %v, expected a redirect to %s after %v", contact, released.Code, released.next, elapsed, expected, timeouts.MaxFirstProofAge)
+			if elapsed := time.Since(cutAt); "http://"+getRedirectHost(released) != expected || elapsed < timeouts.MaxFirstProofAge ||
+				elapsed >= timeouts.MaxProofAge {
+				t.Fatalf("contact %d: %d to %q after %v, expected a redirect to %s after %v to %v", contact, released.Code, released.next, elapsed,
+					expected, timeouts.MaxFirstProofAge, timeouts.MaxProofAge)
 			}
 			f.saveSegment(testStream, testBitrateBps)
 			f.expectSegment(released.next, 2, "")

@@ -151,15 +151,20 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, de
 	return err
 }
 
-// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A server
-// that is partitioned waits for no proof. An isolated region that cannot be sure of that, as beside a single other one,
-// spreads its viewers evenly from MinEvacuationAge to MaxProofAge.
+// getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A partitioned server
+// redirects joins and resumes at once. Its admitted viewers, and those of an isolated region, each need a handshake
+// elsewhere, so they are spread evenly until MaxProofAge.
 func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
-	if s.service.isPartitioned() {
+	isPartitioned := s.service.isPartitioned()
+	if isPartitioned && !s.hasSlot {
 		return timeouts.MaxFirstProofAge
 	}
-	evacuationAge := timeouts.MinEvacuationAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-timeouts.MinEvacuationAge))
-	if proofAge < evacuationAge || s.service.options.Router.IsIsolated() {
+	minAge := timeouts.MinEvacuationAge
+	if isPartitioned {
+		minAge = timeouts.MaxFirstProofAge
+	}
+	evacuationAge := minAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-minAge))
+	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() {
 		return evacuationAge
 	}
 	return timeouts.MaxProofAge

@@ -69,6 +69,14 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	if !isCause {
 		return err
 	}
+	if redirect := s.returnMovedViewer(); redirect != nil {
+		return redirect
+	}
+	if reason == causeStale {
+		if refusal := s.refuseUnderCongestion(); refusal != nil {
+			return refusal
+		}
+	}
 	if redirect := s.leavePartition(reason); redirect != nil {
 		return redirect
 	}
@@ -101,7 +109,11 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 			return redirect
 		}
 	}
+	if reason == causeStale && !isSaturated && service.hasNetworkQueue() {
+		return s.newGeneralRefusal(maxCongestionHint)
+	}
 	refusal := s.newRefusal(reason)
+	refusal.IsGeneral = reason == causeStale && isSaturated
 	// After no-capacity a viewer stays here, so only a directory node's answer justifies it. A saturated server may
 	// have missed that answer, and the viewer's handshake elsewhere would prolong a common CPU saturation.
 	if mayRedirect && err != nil && !isSaturated && refusal.Type == api.ProblemNoCapacity && !errors.Is(err, placement.ErrStreamUnconfirmed) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Options struct {
 	IsSaturated func() bool
 	// IsCongested is also true while only handshakes wait for CPU time.
 	IsCongested func() bool
+	// GetQueueDelay returns the time for which packets wait in the network. Nil selects Hub.GetQueueDelay.
+	GetQueueDelay func() time.Duration
 	// SampleCPU may be nil.
 	SampleCPU func() admission.CPUSample
 	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
@@ -87,9 +90,11 @@ type Service struct {
 	messenger *peer.Messenger
 	// moveSteps has the lookups and reservations of planned moves that wait for a goroutine.
 	moveSteps chan func(context.Context)
-	// lostRequests maps a key of lostBodies to the *token.Claims of its slot.
+	// lostRequests maps a key of lostBodies to its *lostRequest.
 	lostRequests sync.Map
 	arbiter      arbiter
+	// refusedHandshakeCount is admission.CPUSample.RefusedHandshakeCount.
+	refusedHandshakeCount atomic.Uint64
 	// wasPartitioned belongs to updatePartition.
 	wasPartitioned bool
 	metrics        *metrics
@@ -99,6 +104,9 @@ type Service struct {
 
 // New returns a Service. It expires and moves slots while Run is active.
 func New(options Options) *Service {
+	if options.GetQueueDelay == nil {
+		options.GetQueueDelay = options.Hub.GetQueueDelay
+	}
 	service := &Service{
 		options:      options,
 		moveSteps:    make(chan func(context.Context), 2*maxMovesPerRound),
@@ -112,7 +120,7 @@ func New(options Options) *Service {
 		absences:      map[uint64]absence{},
 	}
 	service.messenger = peer.NewMessenger(options.Network, slotProtocol, service)
-	service.metrics = newMetrics(options.Metrics, service.GetLoad, service.countAudience)
+	service.metrics = newMetrics(options.Metrics, service.GetLoad, service.countAudience, options.GetQueueDelay)
 	return service
 }
 

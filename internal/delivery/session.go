@@ -40,6 +40,8 @@ type Session struct {
 	isHead bool
 	// preferredWait is how long the client can wait for the response headers, or 0 if it has not said so.
 	preferredWait time.Duration
+	// holdReduction is the result of computeHoldReduction.
+	holdReduction time.Duration
 	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
 	hasSpentLookupTime bool
 
@@ -134,6 +136,7 @@ func (s *Session) beginRequest(attached *slot) {
 		if s.Policy.KeepsToken && s.Token != "" && s.Token == attached.departure.arrivalToken {
 			s.Hops, s.FollowsStale = 0, false
 		}
+		s.holdReduction = s.computeHoldReduction(attached.lease.GetIdleSince())
 		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
 		s.advanceDeparture()
 		if s.Policy.KeepsToken && attached.firstServer == "" {
@@ -173,7 +176,9 @@ func (s *Session) getRegion() string {
 }
 
 // getHoldDeadline returns when every wait of the request ends.
-func (s *Session) getHoldDeadline() time.Time { return s.receivedAt.Add(timeouts.HoldTime) }
+func (s *Session) getHoldDeadline() time.Time {
+	return s.receivedAt.Add(timeouts.HoldTime - s.holdReduction)
+}
 
 // GetRaidNotice returns the announced raid that applies to the viewer, if any.
 func (s *Session) GetRaidNotice() raid.Notice {

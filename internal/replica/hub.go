@@ -79,6 +79,7 @@ type Hub struct {
 	copyBps       atomic.Int64
 	warmer        gatewayWarmer
 	silence       peerSilence
+	queueDelay    atomic.Int64 // The result of GetQueueDelay.
 
 	probeLimiter *rate.Limiter
 
@@ -142,6 +143,7 @@ func (h *Hub) runTicks(ctx context.Context) {
 			r.handleTick(now)
 		})
 		h.silence.recordTick(!newestProofAt.IsZero() && now.Sub(newestProofAt) > silenceTimeout)
+		h.updateQueueDelay(now)
 		h.warmGateways(now)
 	}
 }

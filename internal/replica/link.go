@@ -29,11 +29,12 @@ type link struct {
 	keptAliveAt time.Time
 	warmUpBytes int
 
-	mu         sync.Mutex // Guards the fields below, and orders the batches.
-	anchor     clockAnchor
-	controls   []*replicapb.Control
-	flushTimer *time.Timer
-	sentAt     time.Time
+	mu          sync.Mutex // Guards the fields below, and orders the batches.
+	anchor      clockAnchor
+	delaySample delaySample
+	controls    []*replicapb.Control
+	flushTimer  *time.Timer
+	sentAt      time.Time
 	// needsNewAnchor marks the next batch. anchorReplacedAt is when it was last set.
 	needsNewAnchor   bool
 	anchorReplacedAt time.Time
@@ -91,6 +92,7 @@ func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 		l.anchor = clockAnchor{}
 	}
 	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
+	l.delaySample = delaySample{time.Duration(l.anchor.convertTime(now) - batch.SentAt), now}
 	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
 		l.flushControls()
 	}

@@ -1,6 +1,10 @@
 package admission
 
-import "bitlark.example/bitlark/internal/placement"
+import (
+	"time"
+
+	"bitlark.example/bitlark/internal/placement"
+)
 
 // Limits in percent of the egress capacity. journal/admission-budgets.md explains the values.
 const (
@@ -28,6 +32,7 @@ type Budget struct {
 	backgroundBps int64
 	absentBps     int64
 	lateRepair    lateRepair
+	nextRetryAt   time.Time // It belongs to ScheduleRetry.
 }
 
 // NewBudget returns the empty Budget of a server with a payload capacity of capacityBps.

@@ -16,6 +16,9 @@ const (
 	// The viewers that wait for CPU time ask, together, as often as all admitted ones would with this interval.
 	// It is also the longest hint, and below timeouts.SlotLease, after which a viewer has left.
 	retryInterval = 4 * timeouts.SegmentDuration
+	// maxLinkRetryDelay is the longest hint on a server that has CPU time. A refused viewer then asks as often as a served
+	// one, and within placement.DisplacedPriorityDuration, so the admission hold lasts.
+	maxLinkRetryDelay = timeouts.SegmentDuration
 )
 
 // cpuLimit bounds the viewers of a server that lacks CPU time. It lasts only as long as the saturation.
@@ -24,7 +27,6 @@ type cpuLimit struct {
 	// limitsDisplaced is true once deliveries alone have needed more CPU time than exists.
 	limitsDisplaced bool
 	maxViewerCount  int
-	nextRetryAt     time.Time
 }
 
 // SetSaturated records whether the server lacks CPU time. It then accepts only displaced viewers.
@@ -56,14 +58,18 @@ func (b *Budget) lacksCPU(kind placement.ViewerKind) bool {
 	return b.cpu.isSaturated || b.reserve.isReached
 }
 
-// ScheduleRetry returns the hint for the refusal of a displaced viewer. A refusal can cost as much CPU
-// time as a delivery, so the hint grows with the number of viewers that wait for CPU time.
+// ScheduleRetry returns the hint for the refusal of a displaced viewer. A refusal can cost as much CPU time and as
+// many packets as a delivery, so the hint grows with the number of waiting viewers.
 func (b *Budget) ScheduleRetry(now time.Time) time.Duration {
-	if !b.cpu.limitsDisplaced {
-		return timeouts.ResumeAllowance
+	maxDelay := maxLinkRetryDelay
+	if b.cpu.limitsDisplaced {
+		maxDelay = retryInterval
 	}
-	delay := min(max(b.cpu.nextRetryAt.Sub(now), timeouts.ResumeAllowance), retryInterval)
-	b.cpu.nextRetryAt = now.Add(delay + retryInterval/time.Duration(max(b.load.ViewerCount, minSaturatedViewerCount)))
+	delay := min(max(b.nextRetryAt.Sub(now), timeouts.ResumeAllowance), maxDelay)
+	b.nextRetryAt = now.Add(delay + retryInterval/time.Duration(max(b.load.ViewerCount, minSaturatedViewerCount)))
+	if !b.cpu.limitsDisplaced { // Retry-After rounds up.
+		return delay.Truncate(time.Second)
+	}
 	return delay
 }
 

@@ -19,6 +19,8 @@ type CPUSample struct {
 	// UsedTime is the total CPU time of the process.
 	UsedTime       time.Duration
 	ProcessorCount int
+	// RefusedHandshakeCount is the total of refusals on a new connection. Those on an open one recur, so they are steady load.
+	RefusedHandshakeCount uint64
 }
 
 // cpuReserve keeps new viewers out of the CPU time that a failure needs.
@@ -37,7 +39,7 @@ type steadyCPUTime struct {
 // ObserveCPUUse must be called twice a second. Joins do not count, or a raid would close the servers that have room for it.
 func (b *Budget) ObserveCPUUse(now time.Time, sample CPUSample) {
 	r := &b.reserve
-	usedTime := sample.UsedTime - time.Duration(b.load.AdmittedCount+b.load.RefusedCount)*joinCPUTime
+	usedTime := sample.UsedTime - time.Duration(b.load.AdmittedCount+sample.RefusedHandshakeCount)*joinCPUTime
 	r.samples = append(r.samples, steadyCPUTime{now, usedTime})
 	// Timers are not exact, so the sample of one period ago may be slightly younger.
 	const minAge = timeouts.SegmentDuration * 9 / 10

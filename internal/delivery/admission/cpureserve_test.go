@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ func admitUntilSteady(joinRate int) (budget *Budget, firstRefusedCount int) {
 			if !budget.AdmitViewer(placement.ViewerNew, 1) && firstRefusedCount == 0 {
 				firstRefusedCount = budget.GetLoad().ViewerCount
 			}
+			sample.RefusedHandshakeCount = budget.GetLoad().RefusedCount
 			sample.UsedTime += 1500 * time.Microsecond
 		}
 		sample.UsedTime += interval * time.Duration(budget.GetLoad().ViewerCount) / 1000
@@ -33,6 +35,25 @@ func TestNewViewersLeaveCPUTimeForDisplacedOnes(t *testing.T) {
 	}
 	if budget.AdmitViewer(placement.ViewerMoving, 1) || !budget.AdmitViewer(placement.ViewerDisplaced, 1) {
 		t.Error("the reserve admits a moving viewer, or refuses a displaced one")
+	}
+}
+
+func TestRefusalsOnOpenConnectionsDoNotOpenTheReserve(t *testing.T) {
+	const interval = 500 * time.Millisecond
+	budget := NewBudget(1e15)
+	for range minSaturatedViewerCount {
+		budget.AdmitViewer(placement.ViewerNew, 1)
+	}
+	sample, now := CPUSample{ProcessorCount: 1}, time.Unix(0, 0)
+	for round := range 30 {
+		for range 75 {
+			budget.AdmitViewer(placement.ViewerDisplaced, math.MaxInt64)
+		}
+		sample.UsedTime += interval * 95 / 100
+		now = now.Add(interval)
+		if budget.ObserveCPUUse(now, sample); round >= 4 && budget.GetFreeBps(placement.ViewerNew) > 0 {
+			t.Fatalf("the reserve is open in round %d at 95%% of the core", round)
+		}
 	}
 }
 

@@ -55,6 +55,9 @@ func (l *Lease) HasRequests() bool { return l.requestCount > 0 }
 // GetRequestCount returns the number of requests and reservations in progress.
 func (l *Lease) GetRequestCount() int { return l.requestCount }
 
+// GetIdleSince returns the end of the viewer's latest request, or the zero Time.
+func (l *Lease) GetIdleSince() time.Time { return l.idleSince }
+
 // BeginRequest records a request of the viewer. It returns the server to redirect it to, or "".
 func (l *Lease) BeginRequest(now time.Time) (moveTarget cluster.NodeID) {
 	l.requestCount++

@@ -21,6 +21,9 @@
 //  4. Follow no second redirect to an unresponsive node. After one that was no planned move, requests have hops=3 until the
 //     viewer is served or refused for capacity. A server then serves or refuses.
 //  5. The handshakes of a resume begin just before a poll is overdue. Its request waits until then.
+//  6. Wait longer behind a queue. If a response is later than the silence timeout, and meanwhile a TCP handshake has exceeded
+//     the path allowance and none has met it, twice that response's latency is added to both, up to 30 s. Each further late
+//     response replaces that delay. A response in time removes it, so the next resume has its usual timeouts.
 //
 // # Candidates
 //
@@ -39,7 +42,8 @@
 //     connections.
 //   - Any other response, or the next byte of a body: 2.9 s, which a 102 Processing restarts.
 //
-// The default transport also sends a second SYN after 60 ms, since the kernel repeats a lost one only after 1 s. A
+// The default transport also sends a second SYN after 60 ms, since the kernel repeats a lost one only after 1 s. It
+// omits that after another handshake has become overdue, under rule 6, and without budget. A
 // redirected poll, the retry of a lost body and a TLS handshake after a broken connection also have the rest of the
 // 2.9 s of their server. Over HTTPS, a viewer of whole segments connects to its standby after 2.5 s of silence, at
 // most once in 10 s, and sends the request at 2.9 s.

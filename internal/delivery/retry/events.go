@@ -32,14 +32,15 @@ func (p *Policy[Node]) RecordDial(now time.Duration, id AttemptID) {
 	// On a congested path, retransmissions multiply the packets of a handshake. An open connection detects the recovery too.
 	hasConnection := p.node != *new(Node) || slices.ContainsFunc(p.attempts, func(other attempt[Node]) bool { return !other.isQueued() })
 	if hasConnection && dialing.state == stateSearching {
-		dialing.abortAt = max(now+p.silenceTimeout/2, dialing.overdueAt+1)
+		dialing.abortAt = max(now+p.getSilenceTimeout()/2, dialing.overdueAt+1)
 	}
 }
 
 // RecordConnect notes the end of a TCP handshake, which measures the round trip. Of several, the last counts.
 func (p *Policy[Node]) RecordConnect(now time.Duration, id AttemptID) {
 	if dialing := p.findAttempt(id); dialing != nil && dialing.stage < stageConfirmed {
-		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.silenceTimeout)
+		p.recordDialResult(now, dialing)
+		timeout := min(max(handshakeRoundTrips*(now-dialing.startedAt), p.getPathAllowance()/2), p.getSilenceTimeout())
 		dialing.stage, dialing.abortAt = stageConnected, Never
 		dialing.overdueAt = max(dialing.startedAt+timeout, p.minOverdueAt, p.minHandshakeOverdueAt)
 		// An outage has ended, at the same point of every viewer's rotation. An entry would only redirect them to such a queue.
@@ -98,6 +99,7 @@ func (p *Policy[Node]) RecordRedirect(now time.Duration, id AttemptID, target No
 	if redirected == nil {
 		return
 	}
+	p.recordLatency(now, redirected)
 	p.state, p.node, redirected.node, redirected.isMoved = stateSearching, redirected.node, target, isMove
 	p.ClearUnansweredTime()
 	p.beginRequest(now, redirected)
@@ -117,6 +119,7 @@ func (p *Policy[Node]) RecordHeaders(now time.Duration, id AttemptID, bodyDeadli
 	if winner == nil {
 		return
 	}
+	p.recordLatency(now, winner)
 	if winner.stage == stageConfirmed && winner.overdueAt == Never {
 		p.budget.restoreBalance(handshakeCost) // It pays for the failure of one region.
 	} else if !p.hasLostBody {
@@ -172,6 +175,7 @@ func (p *Policy[Node]) RecordRefusal(now time.Duration, id AttemptID, retryAfter
 		return
 	}
 	p.ClearUnansweredTime()
+	p.recordLatency(now, &refused)
 	// A refusal costs about as much CPU time as a segment, so waiting viewers could sustain an overload.
 	// A displaced viewer that lacks capacity keeps asking, because that keeps new viewers out.
 	p.firstRefusedAt = min(p.firstRefusedAt, now)
@@ -207,6 +211,9 @@ func (p *Policy[Node]) RecordFailure(now time.Duration, id AttemptID) {
 		return
 	}
 	p.avoidNode(&failed)
+	if failed.stage == stageDialing {
+		p.recordDialResult(now, &failed)
+	}
 	if failed.state == stateSearching && failed.overdueAt != Never {
 		p.budget.spendTime(now, failureCost) // It also pays for the return to p.node.
 	} else if len(p.attempts) == 0 && p.budget.backoffEndsAt > now+handshakeCost {
@@ -252,16 +259,12 @@ func (p *Policy[Node]) getResponseDeadline(now time.Duration, sent *attempt[Node
 	now = max(now, sent.sendAt)
 	if sent.stage >= stageConfirmed || (sent.node == p.node && !p.hasLostBody) {
 		if sent.node == p.unansweredNode {
-			return now + max(p.silenceTimeout-p.unansweredTime, p.getPathAllowance())
+			return now + max(p.getSilenceTimeout()-p.unansweredTime, p.getPathAllowance())
 		}
 		if sent.state == stateServed && sent.redirectCount == 0 {
 			return now + p.getServerTimeout()
 		}
-		return now + p.silenceTimeout
+		return now + p.getSilenceTimeout()
 	}
 	return max(now+p.getPathAllowance(), p.minOverdueAt)
-}
-
-func (p *Policy[Node]) getPathAllowance() time.Duration {
-	return max(p.silenceTimeout-timeouts.HeaderDeadline, timeouts.PathAllowance)
 }

@@ -16,9 +16,9 @@ type queuedExchange struct {
 }
 
 // simulatePacketQueue passes the exchanges of viewers through one queue, which carries shortagePercent of their normal
-// packets from 10 to 16 s, and otherwise 110%. It returns the last instant at which a viewer had had no segment for
-// timeouts.FreshnessBound.
-func simulatePacketQueue(shortagePercent int) (lastLateAt time.Duration) {
+// packets from 10 to 16 s, and otherwise capacityPercent. It returns the last instant of 300 s at which a viewer had had no segment for
+// timeouts.FreshnessBound. A canceled dial costs as much as a complete one, which is about three times its real cost.
+func simulatePacketQueue(shortagePercent, capacityPercent int) (lastLateAt time.Duration) {
 	const viewerCount, step, pollPackets, handshakePackets, retransmitPackets = 400, 10 * millisecond, 7, 20, 2
 	var policies [viewerCount]*Policy[string]
 	var pollAt, servedAt [viewerCount]time.Duration
@@ -29,7 +29,7 @@ func simulatePacketQueue(shortagePercent int) (lastLateAt time.Duration) {
 	}
 	var queue []queuedExchange
 	var credit float64
-	for now := time.Duration(0); now < 80*time.Second; now += step {
+	for now := time.Duration(0); now < 300*time.Second; now += step {
 		for index := range queue {
 			if sent := &queue[index]; now >= sent.retransmitAt && policies[sent.viewerIndex].IsInFlight(sent.attempt) {
 				sent.timeout *= 2
@@ -53,7 +53,7 @@ func simulatePacketQueue(shortagePercent int) (lastLateAt time.Duration) {
 				queue = append(queue, sent)
 			}
 		}
-		percent := 110
+		percent := capacityPercent
 		if now >= 10*time.Second && now < 16*time.Second {
 			percent = shortagePercent
 		}
@@ -71,13 +71,17 @@ func simulatePacketQueue(shortagePercent int) (lastLateAt time.Duration) {
 	return lastLateAt
 }
 
+// The first timeout of each viewer starts four dials, which take 28 s of the capacity at 110%.
 func TestViewersRecoverInTimeBehindADeepPacketQueue(t *testing.T) {
-	if lastLateAt := simulatePacketQueue(110); lastLateAt != 0 {
+	if lastLateAt := simulatePacketQueue(110, 110); lastLateAt != 0 {
 		t.Fatalf("a viewer was late at %v without a shortage", lastLateAt)
 	}
-	lastLateAt := simulatePacketQueue(60)
+	delay := simulatePacketQueue(60, 110) - 16*time.Second
+	if delay > 100*time.Second {
+		t.Fatalf("a viewer was late %v after the shortage, expected that the retries do not sustain the queue", delay)
+	}
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if delay := lastLateAt - 16*time.Second; delay > 10*time.Second {
+		if delay > 10*time.Second {
 			t.Errorf("a viewer was late %v after the shortage, expected at most 10s", delay)
 		}
 	})

@@ -67,6 +67,8 @@ type Step[Node comparable] struct {
 	ForbidsRedirect bool
 	// SkipsHold is true if Node has not answered the canceled attempts, so the request asks for a prompt response.
 	SkipsHold bool
+	// HedgesDial is true if a TCP handshake without a prompt answer should get a second SYN.
+	HedgesDial bool
 	// MaxWait is how long Node may take to start a replica for a resume, or 0 for its default. A crash leaves more time than a pause.
 	MaxWait time.Duration
 	// SendAt is the earliest time of the request itself. A connection may be opened before.
@@ -81,6 +83,7 @@ type Policy[Node comparable] struct {
 	silenceTimeout time.Duration
 	candidates     rotation[Node]
 	budget         budget
+	congestion     congestion
 
 	state state
 	// node is the last node that answered, or zero if it has failed since. server is the last that sent a 200 or 204.
@@ -118,7 +121,7 @@ func NewPolicy[Node comparable](candidates []Node, silenceTimeout time.Duration,
 		silenceTimeout: silenceTimeout, candidates: rotation[Node]{entries: candidates},
 		budget:    budget{random: *rand.NewPCG(seed, seed), balance: maxBudget, backoffEndsAt: -Never},
 		notBefore: -Never, minOverdueAt: -Never, firstRefusedAt: Never,
-		minHandshakeOverdueAt: -Never, preparesFrom: Never,
+		minHandshakeOverdueAt: -Never, preparesFrom: Never, congestion: congestion{overdueDialAt: Never},
 	}
 }
 
@@ -131,6 +134,9 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 			return Step[Node]{TimedOutNode: current.node}
 		}
 		if now >= current.overdueAt {
+			if current.stage == stageDialing {
+				p.congestion.overdueDialAt = min(p.congestion.overdueDialAt, current.startedAt)
+			}
 			if current.stage >= stageConfirmed {
 				p.expectsParts, p.longTimeoutUntil = false, now+timeouts.SlotLease
 			}
@@ -181,7 +187,7 @@ func (p *Policy[Node]) Advance(now time.Duration) Step[Node] {
 	p.lastID++
 	p.addAttempt(started)
 	return Step[Node]{Attempt: started.id, Node: started.node, IsPoll: started.state == stateServed, ForbidsRedirect: p.forbidsRedirect,
-		SkipsHold: started.node == p.unansweredNode, SendAt: started.sendAt, MaxWait: p.computeMaxWait(now)}
+		SkipsHold: started.node == p.unansweredNode, SendAt: started.sendAt, MaxWait: p.computeMaxWait(now), HedgesDial: p.mayHedgeDial()}
 }
 
 // computeMaxWait ends a resume's wait no later than if its server had paused instead, with one path allowance for the handshakes.
@@ -226,9 +232,9 @@ func (p *Policy[Node]) SetExpectsParts(now time.Duration, expectsParts bool) {
 // getServerTimeout returns the silence timeout of the viewer's server.
 func (p *Policy[Node]) getServerTimeout() time.Duration {
 	if p.expectsParts {
-		return min(timeouts.PartHoldTime+p.getPathAllowance(), p.silenceTimeout)
+		return min(timeouts.PartHoldTime+p.getPathAllowance(), p.getSilenceTimeout())
 	}
-	return p.silenceTimeout
+	return p.getSilenceTimeout()
 }
 
 // RecordUnansweredTime precedes CancelAttempts. The time for which the last node that answered has been silent counts
@@ -244,7 +250,7 @@ func (p *Policy[Node]) RecordUnansweredTime(now time.Duration, includesPoll bool
 			p.unansweredNode, p.unansweredTime = waiting.node, 0
 		}
 		p.unansweredTime += now - max(waiting.startedAt, waiting.answeredAt)
-		if p.unansweredTime >= p.silenceTimeout+p.getPathAllowance() {
+		if p.unansweredTime >= p.getSilenceTimeout()+p.getPathAllowance() {
 			p.avoidNode(waiting)
 		}
 		return
@@ -372,7 +378,7 @@ func (p *Policy[Node]) getAwaitedTime(node Node, ignored AttemptID) time.Duratio
 	awaitedUntil := -Never
 	for _, other := range p.attempts {
 		if other.node == node && other.id != ignored {
-			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.silenceTimeout)
+			awaitedUntil = max(awaitedUntil, max(other.startedAt, other.answeredAt)+p.getSilenceTimeout())
 		}
 	}
 	return awaitedUntil

@@ -163,10 +163,11 @@ func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState, standby
 		if target.state == nodeIsolated {
 			target = cmp.Or(findFarStandby(standbys, lost.region), target)
 		}
-		releaseAge := timeouts.MaxFirstProofAge
+		minAge := timeouts.MaxFirstProofAge
 		if target.region != lost.region && len(v.region.simulation.regions) == 2 {
-			releaseAge = timeouts.MinEvacuationAge + v.region.drawDuration(timeouts.MaxProofAge-timeouts.MinEvacuationAge)
+			minAge = timeouts.MinEvacuationAge
 		}
+		releaseAge := minAge + v.region.drawDuration(timeouts.MaxProofAge-minAge)
 		poll.reportRedirect(v.region, at+releaseAge, target, 0)
 	default:
 		v.advanceJoin(at)

@@ -39,6 +39,7 @@ type connection struct {
 	isPolled         bool // The poller reports input, so a read does not wait for it.
 	isLastRequest    bool
 	hasServedRequest bool
+	isFirstRequest   bool
 	headerTimer      *time.Timer   // Ends a connection whose headers are late.
 	continuation     Continuation  // Of the suspended request.
 	suspendedBody    suspendedBody // Of the suspended request, if its response has begun.
@@ -57,6 +58,13 @@ type connectionKey struct{}
 func getConnection(ctx context.Context) *connection {
 	c, _ := ctx.Value(connectionKey{}).(*connection)
 	return c
+}
+
+// IsFirstRequest reports whether the request with ctx has needed a new connection. It is true for a request of another
+// server. Only the request's handler may call it.
+func IsFirstRequest(ctx context.Context) bool {
+	c := getConnection(ctx)
+	return c == nil || c.isFirstRequest
 }
 
 func (s *server) newConnection(socket net.Conn) *connection {
@@ -108,6 +116,7 @@ func (c *connection) runHandshake(encrypted *tlsConn) (isComplete bool) {
 
 func (c *connection) callHandler(writer http.ResponseWriter, request *http.Request) {
 	c.bodyWatch.finishBody()
+	c.isFirstRequest = !c.hasServedRequest
 	request.TLS, c.hasServedRequest = c.tlsState, true
 	c.server.handler.ServeHTTP(writer, request)
 }

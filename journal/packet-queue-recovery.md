@@ -1,0 +1,71 @@
+# Recovery behind a packet queue
+
+## Problem
+
+Viewers and servers took delay for failure, and answered it with handshakes, which sustained the delay. Four entries have the bugs:
+[the release of a region](bug-region-release.md), [the viewer's retries](bug-viewer-retries.md), [repeated refusals](bug-repeated-refusals.md) and [a move into a partition](bug-move-into-a-partition.md).
+
+## Method
+
+Measured with `bitlark-lab` on four cores of a shared machine: 6 servers in 3 regions, 100 streams and 4,000 viewers, which need 14,900 packets a second. All packets pass one deep queue, as with
+`DEEP_QUEUE=1 scripts/packet-shortage.sh`. The limit is in percent of that rate. A shortage is 60% of it. Faults last 10 s unless stated.
+Recovery is the time from the fault's end until deliveries stay above 90%, in steps of 2 s. Each row is **one run** unless it lists several.
+
+## A region's partition
+
+Each row adds to those above.
+
+| Change | 165%: violations; retries | 140%: violations; retries; recovery |
+|---|---|---|
+| 61c0118, for comparison | 0; 197 | |
+| 03ac1ae5 (an invalid run, with a late load generator) | 2,455; 53,692 | |
+| The release is spread from 2.75 to 4.5 s again | 371; 46,222 | 2,011; 67,114; 20 s |
+| The viewer waits longer after late responses and handshakes | 110; 13,060 | 1,741; 31,060; 14 s |
+| Behind a queue, a hold counts from the previous response, and from 200 ms a stale replica refuses | 88; 539 | 428; 10,795; 8 s |
+| That threshold is 100 ms | | 117; 2,926; 4 s |
+| From 50 ms, the rest of an evacuation gets hints of up to 6 s | 0; 514 | |
+| **The spread starts at 2.5 s** | 0; 396 | 107; 3,553; 6 s |
+| The same with 100 ms instead of 50 | 38; 733 | |
+
+The middle three rows also had the variants of the viewer that are listed below as without effect.
+
+**Wrong guess:** that spreading the release again would suffice. 61c0118 passes narrowly, with a queue of 384 ms. Since then, viewers connect to their standbys after 2.5 s of silence, and a hold of 2.1 s
+and a round trip of 0.4 s reach that. Once the hold was shortened, omitting that early connection changed nothing (452 retries against 514).
+
+**The cliff is at a round trip of 200 ms,** Linux's least retransmission timeout. Beyond it, needless retransmissions and their acknowledgements add 40 to 70% to the packets. A handshake's packets follow its redirect by
+several round trips, so a threshold near the cliff acts too late.
+
+A server measures the queue without a new message. The clock anchor of each peer is its shortest transit time, and the median excess over it is the queue. A failed peer gives no sample.
+
+## The viewer
+
+A shortage at a limit of 140%. All rows but the first have the servers' changes.
+
+| Design | Recovery | Retries | Longest queue |
+|---|---|---|---|
+| 03ac1ae5 | 28 s | 72,475 | 5.5 s |
+| The viewer of 03ac1ae5 | 22 s | 68,220 | 5.4 s |
+| Fixed timeouts. No dial is abandoned, and each connection is kept for reuse | **Not in 40 s** | 57,633 | 8.8 s |
+| Timeouts grow after a late response, and halve with each timely one | 14 s | 32,150 | 4.1 s |
+| **They grow only if handshakes were late too, and the first timely response restores them** | 14 s, 14 s | 31,307, 32,522 | 4.3 s |
+
+The fourth row also ended dials after 0.8 s, kept those that follow a backoff, learned from slow handshakes and halved the budget for 20 s. None of that had an effect beyond the noise, also
+with a paused region (10 to 16 s in eight runs). Halving and the smaller budget would weaken the bound of a resume, so all were dropped.
+
+**Why the bound of 4 s cannot hold for every viewer.** After a late response, a viewer sees the same silence whether the queue persists or has ended and its server has paused. For the second case it must ask
+another node within 4 s, so it does that in the first case too, at each poll. That is one more exchange for each poll at least, and three with silent standbys. While the round trip R exceeds the timeout, a viewer then offers
+(1 + k) / R exchanges a second for k such requests, against 0.5 in health. With a capacity of c times the healthy load, R settles at 2 (1 + k) / c seconds. That exceeds 2.9 s for c below 1.38 with k = 1, and below 2.76 with k = 3,
+even if no handshake is needed. Reuse also completes up to four handshakes for each viewer, which is the third row.
+
+So the bound is given up only for the poll after a response that took over 2.9 s, while a handshake took over 0.4 s and none took less. A slow server on an idle path changes no timeout.
+
+In the model of `TestViewersRecoverInTimeBehindADeepPacketQueue`, which charges a canceled dial as a complete one, 03ac1ae5 never recovers. The chosen design needs 71 s at 110%, 56 s at 125%, 31 s at 165% and 17 s at 300% (simulated).
+
+
+
+## What stands in the way of 10 s at 80%
+
+- **The first timeout.** A viewer whose last response was in time dials three standbys and an entry within 0.6 s, as the bound requires. Behind a queue of 4 s, each canceled dial costs about ten packets, because the server repeats its SYN-ACK until the
+  reset arrives. A capture had 190,000 such packets, which are 9 s of the capacity at 140%.
+- **80% is no steady load here.** At a limit of 125%, the burst of the most popular stream alone passes the cliff. The queue reached 1.2 s before any fault, at 03ac1ae5 too.
+- **Catch-up has no pace.** After a recovery, the broadcasters' backlog keeps a queue of 0.3 s until it has been delivered.
