@@ -94,6 +94,7 @@ type Publisher struct {
 	nextIndex          uint64
 	hedgeDelay         time.Duration
 	losses             routeLosses
+	hedges             hedgeBudget
 	// isInterrupted is true if the next segment must start a new broadcast.
 	isInterrupted bool
 	// hasUnclosedSegment is true if the latest segment of PublishParts has no last part that can be saved.
@@ -206,6 +207,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			return result.Number, nil
 		}
 		err = p.reviseRejection(err, p.indexedBroadcastID)
+		p.hedgeDelay = request.hedgeDelay
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
 		canRetry := ctx.Err() == nil && p.resolveRejection(err)
 		if canRetry && hasProblemType(err, api.ProblemBroadcastEnded) {
@@ -331,7 +333,7 @@ func isPlainURL(baseURL string) bool {
 // recordAcknowledgement adapts the next uploads to the outcome of request.
 func (p *Publisher) recordAcknowledgement(result acknowledgement, request *hedgedRequest) {
 	if request.promoted == nil { // Otherwise the request's time is that of an earlier part.
-		p.hedgeDelay = request.adaptHedgeDelay()
+		p.hedgeDelay = p.hedges.limitHedgeDelay(request)
 		p.losses.recordSuccess(request)
 	}
 	p.setUploadURLs(result.UploadURLs, request)

@@ -23,6 +23,8 @@ const (
 	maxUploadHedgeDelay = time.Second
 	// slowUploadHedgeDelay is the limit while the owner itself answers later than maxUploadHedgeDelay.
 	slowUploadHedgeDelay = 4 * time.Second
+	// refusedUploadHedgeDelay is the limit after a late refusal. A running node answers within 6 s.
+	refusedUploadHedgeDelay = 6500 * time.Millisecond
 	// firstHedgeTimeout is the time without progress after which another attempt replaces a hedge.
 	firstHedgeTimeout = 2500 * time.Millisecond
 	// uploadIdleTimeout is the time without progress that ends a request after its deadline.
@@ -124,6 +126,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 				if r.removeAttempt(attempt); r.promoted != nil {
 					return acknowledgement{}, attempt.err
 				}
+				r.recordLateRefusal(attempt)
 				r.recordFailure(attempt.nodeIndex, attempt.err)
 			}
 		}
@@ -146,7 +149,7 @@ func (r *hedgedRequest) getAttemptLimit() int {
 
 // getHedgeTimeout doubles each time that all hedges have been replaced.
 func (r *hedgedRequest) getHedgeTimeout() time.Duration {
-	return firstHedgeTimeout << (r.timeoutCount / (r.getAttemptLimit() - 1))
+	return max(firstHedgeTimeout<<(r.timeoutCount/(r.getAttemptLimit()-1)), r.hedgeDelay)
 }
 
 // reviewAttempts ends the newest hedge if that takes the uplink from a first attempt that has resumed, and the oldest hedge
@@ -229,6 +232,20 @@ func (r *hedgedRequest) removeAttempt(attempt *uploadAttempt) {
 	if attempt != r.final && attempt.closeBody() {
 		r.hasUnknownOutcome = true
 	}
+}
+
+// recordLateRefusal raises the hedge delay above the time that a node has needed for a refusal. The cluster is then slow, and a
+// hedge would only repeat the body to the same owner.
+func (r *hedgedRequest) recordLateRefusal(attempt *uploadAttempt) {
+	wait := time.Since(attempt.getActivityTime())
+	if _, isRefusal := errors.AsType[*Problem](attempt.err); isRefusal && wait > maxUploadHedgeDelay && len(r.body) > 0 {
+		r.hedgeDelay, r.isRouteLossy = max(r.hedgeDelay, min(wait+wait/2, refusedUploadHedgeDelay)), false
+	}
+}
+
+// isFinalAttemptLate reports whether the attempt with the final response was itself slow enough for a hedge.
+func (r *hedgedRequest) isFinalAttemptLate() bool {
+	return time.Since(r.final.getActivityTime()) > maxUploadHedgeDelay
 }
 
 // recordFailure schedules the next attempt. A refusal has cost the cluster a whole upload, so

@@ -17,11 +17,13 @@ type routeLosses struct {
 	latestAt, previousAt time.Time
 }
 
-// recordSuccess counts a loss if a hedge has answered request while its first attempt was silent. A late answer to the first
+// recordSuccess counts a loss if a hedge has answered request while its first attempt was silent. A late answer to any
 // attempt shows a slow cluster instead, which more hedges would only slow further.
 func (l *routeLosses) recordSuccess(request *hedgedRequest) {
 	switch now := time.Now(); {
 	case !request.isHedged:
+	case request.isFinalAttemptLate():
+		*l = routeLosses{}
 	case request.final != request.first && request.isRouteLossy:
 		l.previousAt, l.latestAt = now, now
 	case request.final != request.first:

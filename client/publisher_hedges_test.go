@@ -1,0 +1,59 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+func TestUselessHedgesHaveABudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, nil)
+		const uploadCount = 100
+		for index := range uploadCount { // Every other upload is late at all nodes, as in an overload that comes in bursts.
+			for _, host := range []string{"owner", "backup", "stopped", "d"} {
+				transport.setNode(host, newSlowUploadNode(0, time.Duration(index%2)*1500*time.Millisecond))
+			}
+			if _, err := publishSegment(t, publisher); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if hedgeCount := len(transport.requests) - uploadCount; hedgeCount > 2+uploadCount/10 {
+			t.Errorf("%d hedges of %d uploads, expected at most %d", hedgeCount, uploadCount, 2+uploadCount/10)
+		}
+		transport.setNode("owner", acknowledgeUpload)
+		transport.setNode("backup", acknowledgeUpload)
+		for range 10 {
+			_, _ = publishSegment(t, publisher)
+		}
+		transport.setNode("owner", hangRequest)
+		if elapsed, err := publishSegment(t, publisher); err != nil || elapsed > maxUploadHedgeDelay {
+			t.Errorf("failover after the overload = %v after %v, expected success within %v", err, elapsed, maxUploadHedgeDelay)
+		}
+	})
+}
+
+func TestLateRefusalsEndTheHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, nil)
+		for _, host := range []string{"owner", "backup", "stopped", "d"} {
+			transport.setNode(host, func(request *http.Request) (*http.Response, error) {
+				if !timing.SleepFor(request.Context(), 4*time.Second) {
+					return nil, request.Context().Err()
+				}
+				return newRejectingNode(http.StatusServiceUnavailable, api.ProblemUnavailable, 0)(request)
+			})
+		}
+		startedAt := time.Now()
+		for range 4 {
+			_, _ = publishSegment(t, publisher)
+		}
+		if elapsed := time.Since(startedAt); len(transport.requests) > 3+int(elapsed/(4*time.Second)) {
+			t.Errorf("%d requests in %v, expected one at a time after the first refusal", len(transport.requests), elapsed)
+		}
+	})
+}
