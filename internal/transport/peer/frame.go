@@ -11,6 +11,8 @@ import (
 const MaxMessageBytes = 256 << 20
 
 const (
+	// initialBodyBytes is the most that a declared length allocates. The buffer then grows with the bytes that arrive.
+	initialBodyBytes = 4 << 20
 	framePrefixBytes = 9
 	frameMessage     = 0
 	frameHeartbeat   = 1
@@ -47,9 +49,14 @@ func readFrame(reader io.Reader) (frame, error) {
 	if size > MaxMessageBytes {
 		return frame{}, fmt.Errorf("message has %d bytes, above the limit of %d", size, MaxMessageBytes)
 	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return frame{}, err
+	var body []byte
+	for readCount := 0; readCount < int(size); readCount = len(body) {
+		grown := make([]byte, min(int(size), max(initialBodyBytes, 4*readCount)))
+		copy(grown, body)
+		body = grown
+		if _, err := io.ReadFull(reader, body[readCount:]); err != nil {
+			return frame{}, err
+		}
 	}
 	return frame{kind: prefix[0], header: body[:headerBytes:headerBytes], payload: body[headerBytes:]}, nil
 }

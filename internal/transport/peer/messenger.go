@@ -39,21 +39,23 @@ type Messenger struct {
 	endLifetime context.CancelFunc
 	goroutines  sync.WaitGroup
 
-	mu       sync.Mutex // Guards sessions, and orders goroutines.Go before goroutines.Wait.
-	sessions map[cluster.NodeID]*session
+	mu           sync.Mutex // Guards the maps, and orders goroutines.Go before goroutines.Wait.
+	sessions     map[cluster.NodeID]*session
+	dialFailures map[cluster.NodeID]dialFailure
 }
 
 // NewMessenger returns a Messenger. The caller must call Run.
 func NewMessenger(network *Network, protocol string, handler Handler) *Messenger {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Messenger{
-		network:     network,
-		protocol:    protocol,
-		handler:     handler,
-		idleSlots:   semaphore.NewWeighted(maxIdleSessions),
-		lifetime:    lifetime,
-		endLifetime: endLifetime,
-		sessions:    make(map[cluster.NodeID]*session),
+		network:      network,
+		protocol:     protocol,
+		handler:      handler,
+		idleSlots:    semaphore.NewWeighted(maxIdleSessions),
+		lifetime:     lifetime,
+		endLifetime:  endLifetime,
+		sessions:     make(map[cluster.NodeID]*session),
+		dialFailures: make(map[cluster.NodeID]dialFailure),
 	}
 }
 
@@ -113,6 +115,7 @@ func (m *Messenger) stopSessions() {
 func (m *Messenger) adoptConnection(connection *Conn) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	delete(m.dialFailures, connection.Peer)
 	if current := m.sessions[connection.Peer]; current == nil || !current.attachConnection(connection) {
 		m.startSession(connection.Peer, connection)
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,6 +24,8 @@ import (
 const (
 	handshakeTimeout = 5 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
+	// A handshake is aborted once maxPendingHandshakes later connections have been accepted. Stalled ones thus block no other.
+	maxPendingHandshakes = 4096
 )
 
 // DialFunc opens a TCP connection to address.
@@ -49,6 +52,7 @@ type Network struct {
 	handshakeKeys [][]byte
 	rejectionLog  rate.Sometimes
 	traffic       trafficTable
+	unsentBytes   atomic.Int64 // The sum of all sessions.
 
 	mu        sync.Mutex // Guards the fields below.
 	listeners map[string]*protocolListener
@@ -118,10 +122,19 @@ func (n *Network) Run(ctx context.Context) error {
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	context.AfterFunc(ctx, func() { n.options.Listener.Close() })
+	var aborts []context.CancelFunc // Oldest first.
 	for {
 		connection, err := n.options.Listener.Accept()
 		if err == nil {
-			handshakes.Go(func() { n.acceptConnection(ctx, connection) })
+			ctx, abort := context.WithTimeout(ctx, handshakeTimeout)
+			if aborts = append(aborts, abort); len(aborts) > maxPendingHandshakes {
+				aborts[0]()
+				aborts = aborts[1:]
+			}
+			handshakes.Go(func() {
+				defer abort()
+				n.acceptConnection(ctx, connection)
+			})
 			continue
 		}
 		if !timing.SleepFor(ctx, acceptRetryDelay) {
@@ -132,8 +145,6 @@ func (n *Network) Run(ctx context.Context) error {
 }
 
 func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	connection = congestion.GuardConnection(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection

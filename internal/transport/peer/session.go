@@ -19,12 +19,13 @@ const (
 	heartbeatInterval = 4 * time.Second
 	// silenceTimeout ends a session whose peer has sent nothing, or accepted nothing. It replaces
 	// TCP's retransmission backoff, which would delay recovery after a long partition.
-	silenceTimeout = 15 * time.Second
-	// minSessionDuration spaces the dials to a peer that refuses or rejects connections.
-	minSessionDuration = 100 * time.Millisecond
-	maxQueuedFrames    = 1 << 16
-	maxQueuedBytes     = MaxMessageBytes
-	bufferBytes        = 8 << 10
+	silenceTimeout  = 15 * time.Second
+	maxQueuedFrames = 1 << 16
+	maxQueuedBytes  = MaxMessageBytes
+	// While the sessions of a process together have maxNetworkQueuedBytes unsent, each may have maxCongestedQueuedBytes and one message.
+	maxNetworkQueuedBytes   = 1 << 30
+	maxCongestedQueuedBytes = 8 << 20
+	bufferBytes             = 8 << 10
 	// Each maxWriteBytes of a message have their own silenceTimeout.
 	maxWriteBytes    = 1 << 20
 	progressInterval = 500 * time.Millisecond
@@ -45,14 +46,17 @@ type session struct {
 	// lastReadAt and lastMessageAt are durations since createdAt.
 	lastReadAt    atomic.Int64
 	lastMessageAt atomic.Int64
+	hasReceived   atomic.Bool
 	// isSurplusForPeer is true if the last frame read is a frameSurplusHeartbeat.
 	isSurplusForPeer atomic.Bool
 	hasIdleSlot      bool // Of Messenger.idleSlots. Only the writer uses it.
 
-	mu           sync.Mutex // Guards the fields below.
-	queue        []frame
-	queuedBytes  int
-	allowsAttach bool
+	mu    sync.Mutex // Guards the fields below.
+	queue []frame
+	// unsentBytes has the queue, and the frames that the writer has taken from it and not yet written.
+	unsentBytes      int
+	isQueueDiscarded bool
+	allowsAttach     bool
 }
 
 func newSession(messenger *Messenger, peer cluster.NodeID, accepted *Conn) *session {
@@ -74,11 +78,15 @@ func newSession(messenger *Messenger, peer cluster.NodeID, accepted *Conn) *sess
 func (s *session) enqueueFrame(message frame) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.queue) >= maxQueuedFrames || s.queuedBytes+message.getSize() > maxQueuedBytes {
+	if s.isQueueDiscarded {
+		return true // HandleDisconnect reports the loss.
+	}
+	if len(s.queue) >= maxQueuedFrames || s.unsentBytes+message.getSize() > maxQueuedBytes ||
+		(s.unsentBytes > maxCongestedQueuedBytes && s.messenger.network.unsentBytes.Load() > maxNetworkQueuedBytes) {
 		return false
 	}
 	s.queue = append(s.queue, message)
-	s.queuedBytes += message.getSize()
+	s.addUnsentBytes(message.getSize())
 	notify.SendSignal(s.queued)
 	return true
 }
@@ -87,8 +95,28 @@ func (s *session) takeQueue() []frame {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	queue := s.queue
-	s.queue, s.queuedBytes = nil, 0
+	s.queue = nil
 	return queue
+}
+
+// addUnsentBytes requires s.mu.
+func (s *session) addUnsentBytes(byteCount int) {
+	s.unsentBytes += byteCount
+	s.messenger.network.unsentBytes.Add(int64(byteCount))
+}
+
+func (s *session) releaseFrame(written *frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addUnsentBytes(-written.getSize())
+	*written = frame{}
+}
+
+func (s *session) discardQueue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addUnsentBytes(-s.unsentBytes)
+	s.queue, s.isQueueDiscarded = nil, true
 }
 
 // attachConnection reports whether connection can be the peer's half of a simultaneous dial,
@@ -106,7 +134,7 @@ func (s *session) attachConnection(connection *Conn) bool {
 
 func (s *session) runSession() {
 	defer close(s.done)
-	earliestEndAt := time.Now().Add(minSessionDuration)
+	startedAt := time.Now()
 	var readers sync.WaitGroup
 	if s.accepted == nil {
 		readers.Go(s.readAttachedConnection)
@@ -117,11 +145,12 @@ func (s *session) runSession() {
 		err = s.writeFrames(connection)
 	}
 	s.cancel()
+	s.discardQueue()
 	readers.Wait()
 	s.messenger.network.options.Logger.Debug("peer session ended", "peer", s.peer, "protocol", s.messenger.protocol, "error", err)
 	s.messenger.handler.HandleDisconnect(s.peer)
-	if remaining := time.Until(earliestEndAt); s.accepted == nil && remaining > 0 {
-		timing.SleepFor(s.messenger.lifetime, remaining)
+	if s.accepted == nil {
+		s.waitForRedial(startedAt)
 	}
 }
 
@@ -158,6 +187,7 @@ func (s *session) readFrames(connection net.Conn) {
 		if err != nil || s.ctx.Err() != nil {
 			return
 		}
+		s.hasReceived.Store(true)
 		s.isSurplusForPeer.Store(message.kind == frameSurplusHeartbeat)
 		if message.kind == frameMessage {
 			s.recordTime(&s.lastMessageAt)
@@ -193,11 +223,12 @@ func (s *session) writeFrames(connection net.Conn) error {
 				frames = []frame{{kind: heartbeatKind}}
 			}
 		}
-		for _, message := range frames {
+		for index, message := range frames {
 			lastWriteAt = time.Now()
 			if err := writeFrame(writer, message); err != nil {
 				return err
 			}
+			s.releaseFrame(&frames[index])
 		}
 		if err := writer.Flush(); err != nil {
 			return err
