@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
@@ -32,6 +33,12 @@ const (
 	callTimeout = time.Second
 	// readyTimeout covers the start of a directory node that loads 60,000 stream records.
 	readyTimeout = 3 * callTimeout
+	// While the hedges that have not helped exceed maxUselessHedgeRate a second, a call asks at most one more directory node.
+	maxUselessHedgeRate  = 20
+	maxUselessHedgeBurst = 100
+	// maxFallbackRate bounds the reads of etcd a second, after a burst of maxFallbackBurst, while no directory node answers.
+	maxFallbackRate  = 100
+	maxFallbackBurst = 500
 	// fallbackRegionCount is the number of other regions that are asked after the server's own.
 	fallbackRegionCount = 2
 )
@@ -60,16 +67,17 @@ type Options struct {
 
 // Agent connects one server to the directory nodes.
 type Agent struct {
-	options       Options
-	pool          *wire.Pool
-	order         atomic.Pointer[callOrder]
-	hedgeDelay    timing.HedgeDelay
-	routeCalls    chan *routeCall
-	routed        chan struct{} // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
-	heartbeats    heartbeatTimes
-	standbyShares atomic.Pointer[placement.StandbyShares]
-	holds         *admissionhold.Table
-	fallbackCount prometheus.Counter
+	options                  Options
+	pool                     *wire.Pool
+	order                    atomic.Pointer[callOrder]
+	hedgeDelay               timing.HedgeDelay
+	uselessHedges, fallbacks *rate.Limiter
+	routeCalls               chan *routeCall
+	routed                   chan struct{} // Signaled by each call of RouteViewer for a viewer that this server cannot serve.
+	heartbeats               heartbeatTimes
+	standbyShares            atomic.Pointer[placement.StandbyShares]
+	holds                    *admissionhold.Table
+	fallbackCount            prometheus.Counter
 }
 
 // callOrder is the order in which directory nodes are asked under one roster. It is immutable.
@@ -81,11 +89,13 @@ type callOrder struct {
 // New returns an Agent. It sends reports while Run is active.
 func New(options Options) *Agent {
 	return &Agent{
-		options:    options,
-		pool:       wire.NewPool(options.Network),
-		routeCalls: make(chan *routeCall, maxBatchSize),
-		routed:     make(chan struct{}, 1),
-		holds:      admissionhold.NewTable(),
+		options:       options,
+		pool:          wire.NewPool(options.Network),
+		routeCalls:    make(chan *routeCall, maxBatchSize),
+		uselessHedges: rate.NewLimiter(maxUselessHedgeRate, maxUselessHedgeBurst),
+		fallbacks:     rate.NewLimiter(maxFallbackRate, maxFallbackBurst),
+		routed:        make(chan struct{}, 1),
+		holds:         admissionhold.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
 			Help: "Streams located in etcd because no directory node answered.",
@@ -114,6 +124,9 @@ func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (clust
 			return cluster.StreamLocation{}, nil, cluster.ErrStreamUnknown
 		}
 		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
+	}
+	if waitError := a.fallbacks.Wait(ctx); waitError != nil {
+		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", key, errors.Join(err, waitError))
 	}
 	a.fallbackCount.Inc()
 	stream, _ := cluster.SplitReplicaKey(key)
@@ -182,11 +195,14 @@ func callDirectory[Response any](ctx context.Context, a *Agent, waitsForEtcd boo
 	defer cancel()
 	order := a.getCallOrder()
 	delay, startedAt := a.hedgeDelay.GetDelay(minHedgeDelay), time.Now()
-	if waitsForEtcd || (a.options.IsSaturated != nil && a.options.IsSaturated()) { // Another directory node would be no faster.
+	if waitsForEtcd || a.uselessHedges.Tokens() < 1 || (a.options.IsSaturated != nil && a.options.IsSaturated()) { // Another directory node would be no faster.
 		delay = callTimeout / 2
 	}
 	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, delay, call)
 	index := slices.IndexFunc(order.directories, func(member cluster.Member) bool { return member.ID == responder })
+	if index <= 0 && !waitsForEtcd && time.Since(startedAt) > delay {
+		a.uselessHedges.Allow()
+	}
 	if index == 0 && !waitsForEtcd {
 		a.hedgeDelay.RecordLatency(time.Since(startedAt))
 	}
