@@ -171,15 +171,16 @@ func (r *Replica) fetchUnpublishedSegment(now time.Time) {
 	switch isStored := r.hub.options.IsSegmentStored; {
 	case r.isInUse(now), r.location.Live && isStored == nil:
 		startFetch(r)
-	case r.location.Live:
+	case r.location.Live && !r.upstream.isCheckingDisk && now.Sub(r.upstream.diskCheckedAt) >= sourceRetryDelay:
+		r.upstream.isCheckingDisk = true
 		r.hub.startTask(fetchTimeout, func(context.Context) {
-			if isStored(r.key, number) {
-				r.applyUpdate(func(r *Replica) {
-					if r.isOrigin && r.cache.awaitsSegment() {
-						startFetch(r)
-					}
-				})
-			}
+			isFound := isStored(r.key, number)
+			r.applyUpdate(func(r *Replica) {
+				r.upstream.isCheckingDisk, r.upstream.diskCheckedAt = false, time.Now()
+				if isFound && r.isOrigin && r.cache.awaitsSegment() {
+					startFetch(r)
+				}
+			})
 		})
 	}
 }

@@ -29,6 +29,9 @@ type sourceSelector struct {
 	// proposed replaces source once it has answered a probe. isLate is the result of recordTransit.
 	proposed cluster.NodeID
 	isLate   bool
+	// isCheckingDisk is true during a call of Options.IsSegmentStored, and diskCheckedAt is the end of the last.
+	isCheckingDisk bool
+	diskCheckedAt  time.Time
 	// progressAt is the start of the wait for the segment of a pending proof.
 	progressAt   time.Time
 	failedAt     map[cluster.NodeID]time.Time
