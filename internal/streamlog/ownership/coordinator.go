@@ -13,9 +13,10 @@ import (
 type coordinator struct {
 	stream *stream
 
-	transition  *transition // Nil while no new epoch is needed.
-	rebalanceAt time.Time   // Zero until it is drawn.
-	votersDueAt time.Time   // Zero unless the voters must be replaced soon.
+	transition   *transition // Nil while no new epoch is needed.
+	rebalanceAt  time.Time   // Zero until it is drawn.
+	votersDueAt  time.Time   // Zero unless the voters must be replaced soon.
+	votersTicket ticket
 }
 
 func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {
@@ -29,6 +30,9 @@ func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {
 type transition struct {
 	startedAt  time.Time
 	candidates []*candidate
+	// admittedAt is zero while the transition waits for a budget, with one of the tickets.
+	admittedAt                                       time.Time
+	takeoverTicket, otherEpochTicket, doubtfulTicket ticket
 	// yieldsUntil is zero until isYieldingToOwner first holds.
 	yieldsUntil time.Time
 	// roster is that of the last call of selectHolders.
@@ -90,6 +94,8 @@ func (co *coordinator) advanceTransition() {
 	}
 	if co.transition == nil {
 		co.transition = &transition{startedAt: s.node.now}
+	}
+	if co.transition.admittedAt.IsZero() && co.admitTransition(reason) {
 		s.access.ensureRecentRecord()
 	}
 	if s.access.swap != nil {
@@ -97,6 +103,9 @@ func (co *coordinator) advanceTransition() {
 	}
 	if s.role != roleNone && !s.access.reading && (reason == ReasonFailover || s.sealReason != reasonNone) {
 		s.access.scheduleRead(pingInterval) // Each answer is a proof, which the partner no longer gives.
+	}
+	if co.transition.admittedAt.IsZero() {
+		return
 	}
 	if s.record.Store.IsReadOnly && s.sealReason == reasonNone {
 		s.access.ensureRecentRecord()
@@ -143,8 +152,11 @@ func (co *coordinator) advanceTransition() {
 // isMetadataSilent reports whether the metadata store has left the current transition waiting.
 func (co *coordinator) isMetadataSilent() bool {
 	s := co.stream
+	if co.transition.admittedAt.IsZero() {
+		return s.node.budgets.isMetadataFailing
+	}
 	isWaiting := s.access.reading || s.access.answeredAt.IsZero()
-	return isWaiting && s.node.now.Sub(timing.GetLater(co.transition.startedAt, s.access.answeredAt)) > partitionDelay
+	return isWaiting && s.node.now.Sub(timing.GetLater(co.transition.admittedAt, s.access.answeredAt)) > partitionDelay
 }
 
 // getUnsavedTail returns the segment that the old epoch may have exposed but that is not known to

@@ -100,10 +100,10 @@ func (d *failureDetector) hasPartnerFailed() bool {
 
 // mayPartnerBeSlow reports whether a timeout says nothing about the partner. While this server lacks
 // CPU time, the answer may be in its own queue, and a takeover would add a repair to its load. Only a
-// closed connection or an expired lease counts then. See journal/slow-partners.md.
+// closed connection, an expired lease or the answers of other peers count then. See journal/slow-partners.md.
 func (d *failureDetector) mayPartnerBeSlow() bool {
-	n, partner := d.stream.node, d.stream.getPartner()
-	return n.lacksCPU() && !n.openPeer(partner.ID).disconnected && isRunning(n.membership.GetRoster(), partner)
+	s := d.stream
+	return s.node.lacksCPU() && s.mayPartnerRun() && !s.node.isSilentAlone(s.getPartner().ID)
 }
 
 // isCurrent reports whether the partner has recently confirmed the epoch.

@@ -17,7 +17,9 @@ type peer struct {
 	lastPingAt time.Time
 	// answeredPingAt is the send time of the newest answered ping.
 	answeredPingAt time.Time
-	roundTrip      decayingMax
+	// pongAt is the arrival time of the newest pong.
+	pongAt    time.Time
+	roundTrip decayingMax
 	// baseRoundTrip is the latest round trip, or the shortest during a repair from this peer, which may congest the path.
 	baseRoundTrip time.Duration
 	fetchedAt     time.Time // The last answer to a repair fetch.
@@ -106,7 +108,7 @@ func (n *Node) handlePing(from cluster.NodeID, ping *logpb.Ping) {
 		status := &logpb.StreamStatus{Stream: asked.Stream, Epoch: asked.Epoch}
 		switch {
 		case asked.Epoch > s.record.Epoch:
-			s.access.scheduleRead(TickInterval) // The activation is late or lost.
+			s.access.scheduleUrgentRead() // The activation is late or lost.
 		case asked.Epoch < s.record.Epoch:
 			status.State = logpb.EpochState_EPOCH_STATE_SUPERSEDED
 		case s.isOpen():
@@ -134,6 +136,7 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 	sentAt := n.startedAt.Add(time.Duration(pong.PingSentNanos))
 	sender, p := metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, n.openPeer(from)
 	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
+	p.pongAt, n.saturation.answeredPingAt = n.now, timing.GetLater(n.saturation.answeredPingAt, sentAt)
 	roundTrip := n.now.Sub(sentAt)
 	p.roundTrip.observeDelay(n.now, roundTrip)
 	if p.repairRates.neededBps == 0 || p.baseRoundTrip == 0 || roundTrip < p.baseRoundTrip {

@@ -92,6 +92,7 @@ type Node struct {
 	draining  bool
 	disk      diskHealth
 	isolation isolation
+	budgets   budgets
 }
 
 type envelope struct {
@@ -121,6 +122,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		retainedSections:   make(map[string]*sectionIndex),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
+		budgets:            newBudgets(),
 	}
 	var commitMarkers []func()
 	for _, stored := range options.Entries {
@@ -154,6 +156,7 @@ func (n *Node) HandleTick(now time.Time) {
 	if !n.lacksCPU() { // The result of a write may be in the queue too.
 		n.disk.checkWrites(now)
 	}
+	n.refillBudgets()
 	for _, s := range n.streams {
 		s.advanceState()
 	}
@@ -294,4 +297,6 @@ func (n *Node) openStream(name string) *stream {
 }
 
 // canHold reports whether this server may be an owner or a backup.
-func (n *Node) canHold() bool { return !n.draining && n.disk.isHealthy(n.now) && n.disk.faults.probeFault == "" }
+func (n *Node) canHold() bool {
+	return !n.draining && n.disk.isHealthy(n.now) && n.disk.faults.probeFault == ""
+}

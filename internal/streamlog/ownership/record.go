@@ -19,10 +19,13 @@ type recordAccess struct {
 	retryAt    time.Time
 
 	readNeeded    bool
+	pollNeeded    bool
 	reading       bool
 	readStartedAt time.Time
-	// recheckAt schedules a read, unless it is zero.
-	recheckAt time.Time
+	// recheckAt schedules a read, unless it is zero. That read is a poll unless isRecheckUrgent is true.
+	recheckAt              time.Time
+	isRecheckUrgent        bool
+	readTicket, pollTicket ticket
 
 	swap *swapAttempt
 }
@@ -37,9 +40,15 @@ type swapAttempt struct {
 
 func (ra *recordAccess) requestRead() { ra.readNeeded = true }
 
-// scheduleRead requests a read within delay.
+// scheduleRead requests a poll after at most delay.
 func (ra *recordAccess) scheduleRead(delay time.Duration) {
 	ra.recheckAt = timing.GetEarlierNonzero(ra.recheckAt, ra.stream.node.now.Add(delay))
+}
+
+// scheduleUrgentRead requests a read after one tick, which does not wait for the budget of polls.
+func (ra *recordAccess) scheduleUrgentRead() {
+	ra.scheduleRead(TickInterval)
+	ra.isRecheckUrgent = true
 }
 
 // ensureRecentRecord reports whether the metadata store has answered within recordLifetime, and
@@ -64,15 +73,17 @@ func (ra *recordAccess) advanceRead() {
 		ra.scheduleRead(recordRecheckDelay)
 	}
 	if !ra.recheckAt.IsZero() && !now.Before(ra.recheckAt) {
-		ra.recheckAt, ra.readNeeded = time.Time{}, true
+		ra.readNeeded, ra.pollNeeded = ra.readNeeded || ra.isRecheckUrgent, true
+		ra.recheckAt, ra.isRecheckUrgent = time.Time{}, false
 	}
 	if s.role != roleNone && !s.detector.isVerified() && !ra.reading {
-		ra.scheduleRead(TickInterval)
+		ra.scheduleUrgentRead()
 	}
-	if ra.readNeeded && !ra.reading && !now.Before(ra.retryAt) {
-		ra.readNeeded = false
+	if (ra.readNeeded || ra.pollNeeded) && !ra.reading && !now.Before(ra.retryAt) && ra.admitRead() {
+		ra.readNeeded, ra.pollNeeded = false, false
 		ra.reading = true
 		ra.readStartedAt = now
+		s.node.budgets.readCount++
 		s.node.effects.ReadRecord(s.name)
 	}
 }
@@ -82,6 +93,7 @@ func (n *Node) HandleReadResult(now time.Time, name string, record metadata.Stre
 	n.beginEvent(now)
 	s := n.streamsByName[name]
 	s.access.reading = false
+	n.budgets.readCount--
 	if err != nil {
 		s.access.handleMetadataError()
 	} else {
@@ -132,7 +144,7 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 
 func (ra *recordAccess) handleMetadataAnswer(record metadata.StreamRecord, startedAt time.Time) {
 	s := ra.stream
-	ra.answeredAt = s.node.now
+	ra.answeredAt, s.node.budgets.isMetadataFailing = s.node.now, false
 	s.adoptRecord(record, startedAt)
 	if s.role != roleNone && record.Epoch == s.record.Epoch {
 		s.detector.proveByRecord(startedAt)
@@ -143,7 +155,7 @@ func (ra *recordAccess) handleMetadataError() {
 	s := ra.stream
 	jitter := time.Duration(s.node.random.Int64N(int64(metadataRetryDelay)))
 	ra.retryAt = s.node.now.Add(metadataRetryDelay + jitter)
-	ra.answeredAt = time.Time{}
+	ra.answeredAt, s.node.budgets.isMetadataFailing = time.Time{}, true
 	ra.requestRead()
 	if s.recoverer.recovery != nil {
 		s.recoverer.recovery.unresponsiveSince = s.node.now // This server may be the one that is partitioned.

@@ -21,9 +21,10 @@ type recoverer struct {
 	resolution      *resolution // Nil until an unreported holder or a retried upload extends the known tail of an unresolved range.
 	nextTailQueryAt time.Time
 	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
-	unresolvedSince map[uint64]time.Time
-	inspectUntil    time.Time
-	nextInspectAt   time.Time
+	unresolvedSince  map[uint64]time.Time
+	inspectUntil     time.Time
+	nextInspectAt    time.Time
+	inspectionTicket ticket
 }
 
 func (rc *recoverer) enterEpoch(previous metadata.StreamRecord) {
@@ -90,7 +91,8 @@ func (rc *recoverer) advanceRecovery() {
 	now, self := s.node.now, s.node.self.ID
 	// A former holder learns which of its entries are orphans, and wakes holders that missed
 	// their activation and so would not repair the window.
-	if s.role == roleNone && len(s.window.entries) > 0 && now.After(rc.nextInspectAt) && now.After(s.participant.awaitEpochUntil) {
+	if s.role == roleNone && len(s.window.entries) > 0 && now.After(rc.nextInspectAt) && now.After(s.participant.awaitEpochUntil) &&
+		s.node.budgets.maintenance.takeUnit(now, &rc.inspectionTicket) {
 		rc.startInspection()
 	}
 	isRestartedHolder := s.isNamedIn(s.record)

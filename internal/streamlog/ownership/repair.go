@@ -148,7 +148,7 @@ func (r *repair) advanceRepair() {
 	}
 	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
 	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit &&
-		(n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) &&
+		(n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) && n.fetchCount < n.budgets.fetchBudget &&
 		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
 		next := r.takeNextFetch()
 		key := next.key

@@ -130,13 +130,13 @@ func (n *Node) EstimateLargestRepairBytes() (byteCount int64) {
 
 // GetRepairBps returns the rate to keep free for repair. It always covers the loss of any one partner,
 // because only a late repair may drop admitted viewers. Suspected partners add up, because their
-// viewers arrive before the takeovers end.
+// viewers arrive before the takeovers end, unless most peers are late.
 func (n *Node) GetRepairBps(now time.Time) int64 {
 	var standbyBps, expectedBps, requestedBps int64
 	for id, p := range n.peers {
 		standbyBps = max(standbyBps, p.repairRates.standbyBps)
 		requestedBps += p.repairRates.requested.getBps(now)
-		if n.isSuspected(id) {
+		if n.isSuspected(id) && (p.disconnected || !n.budgets.areMostPeersLate) {
 			expectedBps += p.repairRates.standbyBps
 		}
 	}

@@ -148,7 +148,7 @@ func (co *coordinator) replaceVoters() {
 	voters := s.node.voters.getVoters(s.node.membership.GetRoster(), next.Owner.ID, next.Backup.ID)
 	if next.ForcedFailoverQuorum > 0 && slices.Equal(voters.processes, next.Voters) {
 		co.votersDueAt = time.Time{}
-	} else if co.areVotersDue() {
+	} else if co.areVotersDue() && s.node.budgets.maintenance.takeUnit(s.node.now, &co.votersTicket) {
 		next.PreviousVoters, next.PreviousForcedFailoverQuorum = next.Voters, next.ForcedFailoverQuorum
 		next.Voters, next.ForcedFailoverQuorum = voters.processes, countForcedFailoverQuorum(len(voters.processes))
 		next.ColocatedVoters = mergeColocatedVoters(next.ColocatedVoters, voters.colocated)

@@ -1,0 +1,205 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+)
+
+// A fault concerns many streams at once, and delay looks like a fault. So each reaction has a budget for the process. The
+// limits exceed what the 100 streams of a server at full scale need for the loss of a region. See journal/save-overload.md.
+const (
+	// maxReadsInFlight fills the batches of the metadata store.
+	maxReadsInFlight = 128
+	// A poll is a periodic read, or any read while the metadata store fails.
+	pollsPerTick = 10
+	maxPollBurst = 400
+
+	// maxTransitionsInFlight applies to the replacements of holders, and separately to all other epochs.
+	maxTransitionsInFlight = 128
+	// maxTransitionsWithoutCPU replaces it for the other epochs while this server lacks CPU time.
+	maxTransitionsWithoutCPU = 16
+	// A transition counts for at most transitionSlotTime, so that those which cannot end block no others.
+	transitionSlotTime = 2 * time.Second
+
+	// While this server lacks CPU time, repair has at most minFetchBudget fetches in flight. The limit then grows by a sixteenth
+	// at each tick, so that it passes the rate which the saves leave slowly.
+	minFetchBudget = maxFetchesPerNode
+	maxFetchBudget = 1 << 16
+
+	// Maintenance is a change of the voters, or a former holder's inspection. No upload waits for it.
+	maintenancePerTick           = 10
+	maintenancePerTickWithoutCPU = 1
+	maxMaintenanceBurst          = 100
+
+	// While most peers are late, a partner with a lease and a connection loses one stream in each doubtfulTakeoverInterval.
+	doubtfulTakeoverInterval = 500 * time.Millisecond
+	maxDoubtfulTakeoverBurst = 8
+)
+
+// budget grants units in the order of the first requests. A stream repeats its request at every tick until it succeeds.
+type budget struct {
+	availableCount int
+	waiting        []*ticket
+}
+
+// ticket is the request of one stream for a unit of one budget.
+type ticket struct {
+	isWaiting bool
+	// isRequested is true if the stream has requested the unit since the last tick.
+	isRequested bool
+	// grantedAt is the time of the tick in which the stream may take the unit.
+	grantedAt time.Time
+}
+
+// takeUnit reports whether the stream of t may act now.
+func (b *budget) takeUnit(now time.Time, t *ticket) bool {
+	switch {
+	case t.grantedAt.Equal(now):
+		t.grantedAt = time.Time{}
+		return true
+	case b.availableCount > 0:
+		b.availableCount--
+		return true
+	case !t.isWaiting:
+		b.waiting = append(b.waiting, t)
+	}
+	t.isWaiting, t.isRequested = true, true
+	return false
+}
+
+// refillUnits sets the available units at the start of a tick, and grants them to the tickets that have waited longest.
+func (b *budget) refillUnits(now time.Time, availableCount int) {
+	b.availableCount = availableCount
+	b.waiting = slices.DeleteFunc(b.waiting, func(t *ticket) bool {
+		if t.isRequested && b.availableCount > 0 {
+			b.availableCount, t.grantedAt, t.isRequested = b.availableCount-1, now, false
+		}
+		t.isWaiting, t.isRequested = t.isRequested, false
+		return !t.isWaiting
+	})
+}
+
+// transitionBudget bounds the transitions in flight.
+type transitionBudget struct {
+	budget
+	admitted []*stream
+}
+
+func (b *transitionBudget) refillSlots(now time.Time, limit int) {
+	b.admitted = slices.DeleteFunc(b.admitted, func(s *stream) bool {
+		return !s.coordinator.hasSlot()
+	})
+	b.refillUnits(now, limit-len(b.admitted))
+}
+
+// budgets are those of one Node.
+type budgets struct {
+	reads, polls budget
+	readCount    int // In flight.
+	// isMetadataFailing is true if the latest read or swap has failed.
+	isMetadataFailing bool
+
+	takeovers, otherEpochs transitionBudget
+	doubtfulTakeovers      budget
+	nextDoubtfulTakeoverAt time.Time
+	fetchBudget            int
+	maintenance            budget
+	// areMostPeersLate is the result of Node.areMostPeersLate at the last tick.
+	areMostPeersLate bool
+}
+
+func newBudgets() budgets {
+	slots := transitionBudget{budget: budget{availableCount: maxTransitionsInFlight}}
+	return budgets{
+		reads: budget{availableCount: maxReadsInFlight}, polls: budget{availableCount: maxPollBurst},
+		fetchBudget: maxFetchBudget, maintenance: budget{availableCount: maxMaintenanceBurst},
+		takeovers: slots, otherEpochs: slots, doubtfulTakeovers: budget{availableCount: maxDoubtfulTakeoverBurst},
+	}
+}
+
+func (n *Node) refillBudgets() {
+	b := &n.budgets
+	b.reads.refillUnits(n.now, maxReadsInFlight-b.readCount)
+	pollCount := b.polls.availableCount
+	if b.readCount < maxReadsInFlight {
+		pollCount = min(pollCount+pollsPerTick, maxPollBurst)
+	}
+	b.polls.refillUnits(n.now, pollCount)
+
+	b.takeovers.refillSlots(n.now, maxTransitionsInFlight)
+	if n.lacksCPU() {
+		b.otherEpochs.refillSlots(n.now, maxTransitionsWithoutCPU)
+		b.fetchBudget = minFetchBudget
+		b.maintenance.refillUnits(n.now, maintenancePerTickWithoutCPU)
+	} else {
+		b.fetchBudget = min(b.fetchBudget+b.fetchBudget/16, maxFetchBudget)
+		b.maintenance.refillUnits(n.now, min(b.maintenance.availableCount+maintenancePerTick, maxMaintenanceBurst))
+		b.otherEpochs.refillSlots(n.now, maxTransitionsInFlight)
+	}
+	doubtfulCount := b.doubtfulTakeovers.availableCount
+	if !n.now.Before(b.nextDoubtfulTakeoverAt) {
+		doubtfulCount, b.nextDoubtfulTakeoverAt = min(doubtfulCount+1, maxDoubtfulTakeoverBurst), n.now.Add(doubtfulTakeoverInterval)
+	}
+	b.doubtfulTakeovers.refillUnits(n.now, doubtfulCount)
+	b.areMostPeersLate = n.areMostPeersLate()
+}
+
+// areMostPeersLate reports whether most of the pinged servers that have a lease and a connection are late, in more than
+// one region. The cause is then more likely this server or the network than those servers.
+func (n *Node) areMostPeersLate() bool {
+	roster, peerCount := n.membership.GetRoster(), 0
+	var lateRegions []string
+	for id, p := range n.peers {
+		member, _ := roster.GetMember(id)
+		if !member.Live || p.disconnected || n.now.Sub(p.lastPingAt) > silenceTimeout {
+			continue
+		}
+		if peerCount++; n.isSuspected(id) || p.roundTrip.getValue(n.now) > silenceTimeout {
+			lateRegions = append(lateRegions, member.Region)
+		}
+	}
+	return 2*len(lateRegions) > peerCount && slices.Min(lateRegions) != slices.Max(lateRegions)
+}
+
+// admitRead reports whether the needed read may start now.
+func (ra *recordAccess) admitRead() bool {
+	n := ra.stream.node
+	switch {
+	case !ra.readNeeded || n.budgets.isMetadataFailing:
+		return n.budgets.polls.takeUnit(n.now, &ra.pollTicket)
+	case ra.stream.coordinator.hasSlot():
+		return true
+	}
+	return n.budgets.reads.takeUnit(n.now, &ra.readTicket)
+}
+
+// hasSlot reports whether a transition counts toward its budget.
+func (co *coordinator) hasSlot() bool {
+	return co.transition != nil && co.stream.node.now.Sub(co.transition.admittedAt) < transitionSlotTime
+}
+
+// admitTransition reports whether the transition may take its first step now. A sealed epoch saves nothing, so it never waits.
+func (co *coordinator) admitTransition(reason Reason) bool {
+	s, t := co.stream, co.transition
+	n, b := s.node, &s.node.budgets
+	slots, slotTicket := &b.otherEpochs, &t.otherEpochTicket
+	if reason.IsFailure() || reason == ReasonHandover {
+		slots, slotTicket = &b.takeovers, &t.takeoverTicket
+	}
+	switch {
+	case s.sealReason != reasonNone:
+	case reason == ReasonFailover && b.areMostPeersLate && !s.detector.partnerRestarted && s.mayPartnerRun():
+		if !b.doubtfulTakeovers.takeUnit(n.now, &t.doubtfulTicket) {
+			return false
+		}
+	case !slots.takeUnit(n.now, slotTicket):
+		return false
+	}
+	t.admittedAt, slots.admitted = n.now, append(slots.admitted, s)
+	return true
+}
+
+// mayPartnerRun reports whether the partner has its lease, and has not closed its heartbeat connection.
+func (s *stream) mayPartnerRun() bool {
+	return !s.node.openPeer(s.getPartner().ID).disconnected && isRunning(s.node.membership.GetRoster(), s.getPartner())
+}
