@@ -30,12 +30,26 @@ func (s HashState) ComputeSums() (Digest, Checksum) {
 	return digest, Checksum(crc32.Update(s.CRC, crc32.MakeTable(crc32.Castagnoli), digest[:]))
 }
 
-func (s HashState) restoreDigest() hash.Hash {
+// ValidateState returns an error if the other methods would panic.
+func (s HashState) ValidateState() error {
+	_, err := s.decodeDigest()
+	return err
+}
+
+func (s HashState) decodeDigest() (hash.Hash, error) {
 	digest := sha256.New()
 	if len(s.SHA256) > 0 {
 		if err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.SHA256); err != nil {
-			panic(fmt.Sprintf("restore the SHA-256 state %x: %v", s.SHA256, err))
+			return nil, fmt.Errorf("restore the SHA-256 state %.128x: %w", s.SHA256, err)
 		}
+	}
+	return digest, nil
+}
+
+func (s HashState) restoreDigest() hash.Hash {
+	digest, err := s.decodeDigest()
+	if err != nil {
+		panic(err)
 	}
 	return digest
 }

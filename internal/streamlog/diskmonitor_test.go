@@ -17,6 +17,7 @@ import (
 // breakWrites makes each write of the server's disk fail with cause, or stall if cause is nil, until repairDisk.
 func (s *testServer) breakWrites(t *testing.T, cause error) (repairDisk func()) {
 	var isRepaired atomic.Bool
+	t.Cleanup(func() { time.Sleep(time.Second) }) // A stalled probe outlasts the Service, but must not outlast the bubble.
 	s.disk.SetFault(func(operation memfs.Operation, _ string) error {
 		for ; operation == memfs.OperationWrite && !isRepaired.Load() && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if cause != nil {

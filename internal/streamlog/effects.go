@@ -5,8 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/metadata"
@@ -124,7 +122,7 @@ func (e effects) ReadRecord(stream string) {
 		defer cancel()
 		record, err := s.options.Metadata.GetStream(ctx, stream)
 		s.metrics.countMetadataCall("read", err)
-		s.postToNode(classProgress, func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
+		s.postToNode(classMessage, func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
 	})
 }
 
@@ -135,7 +133,7 @@ func (e effects) SwapRecord(record metadata.StreamRecord, options metadata.SwapO
 		defer cancel()
 		current, swapped, err := s.options.Metadata.SwapStream(ctx, record, options)
 		s.metrics.countMetadataCall("swap", err)
-		s.postToNode(classProgress, func(node *ownership.Node, now time.Time) {
+		s.postToNode(classMessage, func(node *ownership.Node, now time.Time) {
 			node.HandleSwapResult(now, record.Stream, current, swapped, err)
 		})
 	})
@@ -157,32 +155,3 @@ func (e effects) ReportEpoch(record metadata.StreamRecord, reason ownership.Reas
 			"owner", record.Owner.ID, "backup", record.Backup.ID, "first_number", record.FirstNumber)
 	})
 }
-
-// receiver implements peer.Handler for one protocol.
-type receiver struct {
-	service *Service
-	class   eventClass
-}
-
-func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
-	message := &logpb.Message{}
-	if err := proto.Unmarshal(header, message); err != nil {
-		r.service.options.Logger.Warn("ingest message cannot be decoded", "peer", from, "error", err)
-		return
-	}
-	switch kind := message.Kind.(type) {
-	case *logpb.Message_LeaseRequest:
-		r.service.answerLeaseRequest(from, kind.LeaseRequest)
-	case *logpb.Message_LeaseAnswer:
-		r.service.handleLeaseAnswer(from, kind.LeaseAnswer)
-	default:
-		r.service.postToNode(r.class, func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
-	}
-}
-
-func (r receiver) HandleDisconnect(id cluster.NodeID) {
-	r.service.postToNode(r.class, func(node *ownership.Node, now time.Time) { node.HandleDisconnect(now, id, r.class == classControl) })
-}
-
-// NeedsSession implements peer.RetentionHandler. A connection for segments keeps its congestion window for the next takeover.
-func (r receiver) NeedsSession(cluster.NodeID) bool { return r.class != classControl }

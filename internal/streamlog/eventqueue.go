@@ -12,9 +12,12 @@ import (
 type eventClass int
 
 const (
-	// classControl has the ticks and the messages of the heartbeat connections, so the failure detector waits for at most one
-	// event of the work that it judges.
+	// classControl has the ticks, pings and pongs, so the failure detector does not wait for
+	// the work that it judges. Their cost grows with the streams, so they get at most half of the time while other events wait.
 	classControl eventClass = iota
+	// classMessage has the other messages of the heartbeat connections, and the answers of the metadata store.
+	// They end saves and takeovers, whose budgets bound them.
+	classMessage
 	// classProgress continues work that has begun, or only reads the node's state.
 	classProgress
 	// classRequest begins a save or a broadcast.
@@ -27,8 +30,12 @@ const (
 const (
 	// maxPostedEvents is the length of a class's queue at which postEvent blocks.
 	maxPostedEvents = 1024
+	// maxPostedMessages replaces it for classMessage, whose events have no body. A blocked reader would delay the heartbeats.
+	maxPostedMessages = 1 << 16
 	// After maxOvertakeCount events of the classes between classControl and a waiting class, that class runs one.
 	maxOvertakeCount = 16
+	// maxTurnTime bounds the turn that the other classes get after an event of classControl.
+	maxTurnTime = 100 * time.Millisecond
 )
 
 type event struct {
@@ -46,8 +53,13 @@ type eventQueue struct {
 	waiting [eventClassCount][]event
 	// overtakeCounts has the events that have preceded the first one of each class.
 	overtakeCounts [eventClassCount]int
+	// turnTime is how long the other classes still precede classControl.
+	turnTime time.Duration
 	// isBusy is true while an event runs or waits.
 	isBusy bool
+	// busyTime is the time for which isBusy was true before busySince, its latest start.
+	busyTime  time.Duration
+	busySince time.Time
 	// hasWorker is true while runWorker is active.
 	hasWorker bool
 }
@@ -59,14 +71,18 @@ func (q *eventQueue) runEvent(class eventClass, handle func()) { q.addEvent(clas
 
 // postEvent waits for handle only if the queue of class is full.
 func (q *eventQueue) postEvent(class eventClass, handle func()) {
-	q.addEvent(class, handle, maxPostedEvents)
+	if class == classMessage {
+		q.addEvent(class, handle, maxPostedMessages)
+	} else {
+		q.addEvent(class, handle, maxPostedEvents)
+	}
 }
 
 // addEvent runs handle itself if the queue is idle. Otherwise it waits for handle if at least maxLength events of class precede it.
 func (q *eventQueue) addEvent(class eventClass, handle func(), maxLength int) {
 	q.mu.Lock()
 	if !q.isBusy {
-		q.isBusy = true
+		q.isBusy, q.busySince = true, time.Now()
 		q.mu.Unlock()
 		defer q.passToWorker()
 		handle()
@@ -89,6 +105,7 @@ func (q *eventQueue) passToWorker() {
 	defer q.mu.Unlock()
 	switch q.isBusy = q.selectClass() < eventClassCount; {
 	case !q.isBusy:
+		q.busyTime += time.Since(q.busySince)
 	case q.hasWorker:
 		notify.SendSignal(q.wakeup)
 	default:
@@ -119,19 +136,28 @@ func (q *eventQueue) runWorker(ctx context.Context) {
 }
 
 func (q *eventQueue) drainEvents() {
-	for next, found := q.takeEvent(); found; next, found = q.takeEvent() {
+	for next, class := q.takeEvent(0); class < eventClassCount; {
+		startedAt := time.Now()
 		if next.handle(); next.done != nil {
 			close(next.done)
+		}
+		if class == classControl {
+			next, class = q.takeEvent(time.Since(startedAt))
+		} else {
+			next, class = q.takeEvent(-time.Since(startedAt))
 		}
 	}
 }
 
-func (q *eventQueue) takeEvent() (next event, found bool) {
+// takeEvent adds turnChange to turnTime, and removes the next event. class is eventClassCount if none waits.
+func (q *eventQueue) takeEvent(turnChange time.Duration) (next event, class eventClass) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	class := q.selectClass()
+	q.turnTime = min(max(q.turnTime+turnChange, 0), maxTurnTime)
+	class = q.selectClass()
 	if q.isBusy = class < eventClassCount; !q.isBusy {
-		return event{}, false
+		q.turnTime, q.busyTime = 0, q.busyTime+time.Since(q.busySince)
+		return event{}, class
 	}
 	next, q.waiting[class][0] = q.waiting[class][0], event{}
 	q.waiting[class], q.overtakeCounts[class] = q.waiting[class][1:], 0
@@ -140,19 +166,32 @@ func (q *eventQueue) takeEvent() (next event, found bool) {
 			q.overtakeCounts[lower]++
 		}
 	}
-	return next, true
+	return next, class
 }
 
 // selectClass returns the class of the next event, or eventClassCount if none waits. It requires q.mu.
 func (q *eventQueue) selectClass() eventClass {
 	selected := eventClassCount
 	for class := range eventClassCount {
-		isOverdue := selected != classControl && q.overtakeCounts[class] >= maxOvertakeCount
+		isOverdue := q.overtakeCounts[class] >= maxOvertakeCount
+		if selected == classControl {
+			isOverdue = q.turnTime > 0
+		}
 		if len(q.waiting[class]) > 0 && (selected == eventClassCount || isOverdue) {
 			selected = class
 		}
 	}
 	return selected
+}
+
+// getBusyTime returns the total time in which an event has run or waited.
+func (q *eventQueue) getBusyTime() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.isBusy {
+		return q.busyTime + time.Since(q.busySince)
+	}
+	return q.busyTime
 }
 
 // getDelay returns how long the oldest event of the classes up to lastClass has waited.

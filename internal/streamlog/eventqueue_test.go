@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,5 +66,23 @@ func TestFullEventQueueBlocksItsProducerAndKeepsTheOrder(t *testing.T) {
 		if unblock(); len(handled) != 2*maxPostedEvents || !slices.IsSorted(handled) {
 			t.Errorf("handled = %v, expected %d ascending indexes", handled, 2*maxPostedEvents)
 		}
+	})
+}
+
+func TestControlEventsLeaveHalfOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newEventQueue()
+		unblock := blockQueue(q)
+		var controlCount, progressCount atomic.Int64
+		for range 1000 {
+			q.postEvent(classControl, func() { time.Sleep(10 * time.Millisecond); controlCount.Add(1) })
+			q.postEvent(classProgress, func() { time.Sleep(time.Millisecond); progressCount.Add(1) })
+		}
+		unblock()
+		time.Sleep(time.Second + time.Microsecond)
+		if controlCount.Load() != 50 || progressCount.Load() != 500 {
+			t.Errorf("%d control events and %d others have run in 1 s, expected 50 and 500", controlCount.Load(), progressCount.Load())
+		}
+		q.runEvent(classControl, func() {})
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/timing"
@@ -25,6 +26,10 @@ const (
 	// While an owner has not answered for ownerCheckDelay, its backup is asked who the owner is.
 	ownerCheckDelay    = 500 * time.Millisecond
 	ownerCheckInterval = 100 * time.Millisecond
+	// All requests together make at most maxOwnerChecksPerSecond of those calls. The 50 broadcasts of a lost server need 500.
+	maxOwnerChecksPerSecond = 500
+	// waitingRequestTime is what each request that waits for another server adds to the intervals of all such requests.
+	waitingRequestTime = 500 * time.Microsecond
 	// inspectionDelay is the wait after which the backup's view is not trusted either.
 	inspectionDelay = 2 * time.Second
 	describeTimeout = time.Second
@@ -97,12 +102,17 @@ func (s *Service) EndBroadcast(ctx context.Context, stream, key, broadcastID str
 func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitRequest) (*logpb.SubmitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
-	route := s.getKnownRoute(request.Stream)
+	record := s.getKnownRecord(request.Stream)
+	route := s.routes.mergeRoute(request.Stream, logpb.EncodeRoute(record))
 	if route.GetOwner() == "" && (request.End || request.Index > 0 || request.Part.GetIndex() > 0) {
 		route = s.locateRoute(ctx, request.Stream)
 	}
-	for {
-		response := s.submitToOwner(ctx, route, request)
+	if route.GetOwner() == "" && !request.End && s.overload.refusesStarts.Load() {
+		s.metrics.refusedStarts.Inc()
+		return nil, newOverloadProblem(request.Stream)
+	}
+	for ; ; record = s.getKnownRecord(request.Stream) {
+		response := s.submitToOwner(ctx, route, record, request)
 		if response == nil {
 			return nil, s.explainTimeout(request.Stream)
 		}
@@ -133,15 +143,19 @@ func (s *Service) explainTimeout(stream string) *api.Problem {
 }
 
 // submitToOwner returns the answer of route's owner, or a redirect as soon as the stream has
-// another owner, or nil once ctx ends.
-func (s *Service) submitToOwner(ctx context.Context, route *logpb.Route, request *logpb.SubmitRequest) *logpb.SubmitResponse {
+// another owner, or nil once ctx ends. record is the newest that this server knows.
+func (s *Service) submitToOwner(
+	ctx context.Context, route *logpb.Route, record metadata.StreamRecord, request *logpb.SubmitRequest,
+) *logpb.SubmitResponse {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	var redirect *logpb.SubmitResponse
 	self := string(s.options.Self.ID)
 	owner := cmp.Or(route.GetOwner(), self)
 	// An owner redirects its queued requests by itself when it learns of a later epoch.
-	if record := s.getKnownRecord(request.Stream); owner != self || record.Retired || record.Owner.BootID != s.options.Self.BootID {
+	if owner != self || record.Retired || record.Owner.BootID != s.options.Self.BootID {
+		s.waitingRequestCount.Add(1)
+		defer s.waitingRequestCount.Add(-1)
 		watcher.Go(func() {
 			if newer := s.waitForNewOwner(ctx, request.Stream, owner, route); newer != nil {
 				redirect = &logpb.SubmitResponse{Redirected: true, Route: newer}
@@ -153,12 +167,17 @@ func (s *Service) submitToOwner(ctx context.Context, route *logpb.Route, request
 		s.options.Egress.ChargeBytes(len(request.Body))
 	}
 	response, err := s.callOwner(ctx, owner, request)
-	for err != nil && timing.SleepFor(ctx, submitRetryDelay) {
+	for err != nil && timing.SleepFor(ctx, s.stretchInterval(submitRetryDelay)) {
 		response, err = s.callOwner(ctx, owner, request)
 	}
 	cancel()
 	watcher.Wait()
 	return cmp.Or(response, redirect)
+}
+
+// stretchInterval returns interval, or more if so many requests wait for other servers that their repetitions would load this one.
+func (s *Service) stretchInterval(interval time.Duration) time.Duration {
+	return max(interval, min(time.Duration(s.waitingRequestCount.Load())*waitingRequestTime, inspectionDelay))
 }
 
 // waitForNewOwner returns a later route than route that does not name owner, or the known route if owner has a new relay,
@@ -169,7 +188,7 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 	isNewOwner := func(newest *logpb.Route) bool {
 		return newest.GetEpoch() > route.GetEpoch() && cmp.Or(newest.Owner, string(s.options.Self.ID)) != owner
 	}
-	for delay := ownerCheckDelay; timing.SleepFor(ctx, delay); delay = ownerCheckInterval {
+	for delay := ownerCheckDelay; timing.SleepFor(ctx, delay); delay = s.stretchInterval(ownerCheckInterval) {
 		newest := s.getKnownRoute(stream)
 		// Without a known owner the request waits for the metadata store, so the interval doubles.
 		if !isNewOwner(newest) && newest.GetOwner() == "" && time.Since(askedAt) < askedAt.Sub(startedAt) {
@@ -177,6 +196,9 @@ func (s *Service) waitForNewOwner(ctx context.Context, stream, owner string, rou
 		}
 		// Under CPU saturation every owner is slow, and these calls would take the CPU time of the saves.
 		if !isNewOwner(newest) && s.options.IsSaturated() && time.Since(askedAt) < queueTimeout {
+			continue
+		}
+		if !isNewOwner(newest) && !s.ownerChecks.Allow() {
 			continue
 		}
 		askedAt = time.Now()

@@ -27,14 +27,31 @@ const (
 	forwardTime = 500 * time.Millisecond
 	// ownerAnswerTime is the time within which an owner answers a request that reaches it.
 	ownerAnswerTime = queueTimeout + forwardTime
+	// maxKeyLoadCount bounds the reads of a key for one call. A broadcast's start changes the record between two of them.
+	maxKeyLoadCount = 3
 )
 
-var errStopped = errors.New("the server is shutting down")
+var (
+	errStopped     = errors.New("the server is shutting down")
+	errKeyOutdated = errors.New("the cached key is older than the record")
+)
 
 // localHolder answers from the state of this server.
 type localHolder struct{ service *Service }
 
 func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequest, _ ...grpc.CallOption) (*logpb.SubmitResponse, error) {
+	for range maxKeyLoadCount {
+		if response, err := h.submitWithCachedKey(ctx, request); !errors.Is(err, errKeyOutdated) {
+			return response, err
+		}
+		if err := h.service.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
+			return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
+		}
+	}
+	return nil, fmt.Errorf("stream %q, after %d loads: %w", request.Stream, maxKeyLoadCount, errKeyOutdated)
+}
+
+func (h localHolder) submitWithCachedKey(ctx context.Context, request *logpb.SubmitRequest) (*logpb.SubmitResponse, error) {
 	s := h.service
 	if err := s.options.Metadata.VerifyKey(ctx, request.Stream, string(request.Key)); errors.Is(err, metadata.ErrInvalidKey) {
 		// An earlier attempt of this request, here or at another server, may have started the broadcast.
@@ -93,10 +110,7 @@ func (h localHolder) SubmitUpload(ctx context.Context, request *logpb.SubmitRequ
 	select {
 	case outcome := <-outcomes:
 		if outcome.NeedsKey {
-			if err := s.options.Metadata.LoadKey(ctx, request.Stream); err != nil {
-				return nil, fmt.Errorf("load the key of stream %q: %w", request.Stream, err)
-			}
-			return h.SubmitUpload(ctx, request)
+			return nil, errKeyOutdated
 		}
 		if err := s.saveReportedEnd(ctx, request.End, outcome); err != nil {
 			return nil, err

@@ -14,14 +14,13 @@ const keyLoadInterval = 200 * time.Millisecond
 // loadOwnedKeys caches the key of each live stream that this server owns, until ctx ends. etcd may
 // fail between a handover and the next upload.
 func (s *Service) loadOwnedKeys(ctx context.Context) {
-	var heldStreams []ownership.HeldStream
+	var owned []ownership.OwnedStream
 	for timing.WaitForTick(ctx, keyLoadInterval) {
 		var loads sync.WaitGroup
-		heldStreams = s.AppendHeldStreams(heldStreams[:0])
-		for index := range heldStreams {
-			record := &heldStreams[index].Record
-			if record.Live && record.Owner.ID == s.options.Self.ID && !s.options.Metadata.HoldKey(record.Stream, record.Revision) {
-				loads.Go(func() { _ = s.options.Metadata.LoadKey(ctx, record.Stream) }) // The next tick or upload tries again.
+		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { owned = node.AppendOwnedStreams(owned[:0]) })
+		for _, stream := range owned {
+			if !s.options.Metadata.HoldKey(stream.Name, stream.Revision) {
+				loads.Go(func() { _ = s.options.Metadata.LoadKey(ctx, stream.Name) }) // The next tick or upload tries again.
 			}
 		}
 		loads.Wait()

@@ -1,6 +1,8 @@
 package streamlog
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -14,9 +16,10 @@ type metrics struct {
 	metadataCalls   *prometheus.CounterVec
 	repairBytes     prometheus.Counter
 	droppedMessages prometheus.Counter
+	refusedStarts   prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Summary) *metrics {
+func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Summary, getEventDelay func() time.Duration) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, selectCount func(ownership.Summary) int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(selectCount(getSummary())) })
@@ -36,7 +39,12 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bitlark_ingest_repair_age_seconds", Help: "Longest time for which one stream has had unrepaired segments on this server."},
 		func() float64 { return getSummary().RepairAge.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bitlark_ingest_event_delay_seconds", Help: "Wait of the oldest queued event of the saves."},
+		func() float64 { return getEventDelay().Seconds() })
 	return &metrics{
+		refusedStarts: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bitlark_ingest_refused_starts_total", Help: "Broadcast starts refused in an overload."}),
 		uploads: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bitlark_ingest_uploads_total", Help: "Uploads that this server received from clients, by HTTP status."}, []string{"status"}),
 		saveSeconds: factory.NewHistogram(prometheus.HistogramOpts{

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -137,8 +138,13 @@ type Service struct {
 	tasks       sync.WaitGroup // The I/O that the node has started.
 
 	relays relayTable
+	// waitingRequestCount has the requests that wait for another owner than this process, and ownerChecks is their budget of calls.
+	waitingRequestCount atomic.Int64
+	ownerChecks         *rate.Limiter
 	// events orders the users of mu.
-	events *eventQueue
+	events     *eventQueue
+	overload   overloadState
+	heartbeats heartbeatTable
 
 	mu   sync.Mutex // Guards node, and orders tasks.Go before tasks.Wait.
 	node *ownership.Node
@@ -154,6 +160,7 @@ func New(options Options) (*Service, error) {
 		startedAt:     time.Now(),
 		routes:        newRouteCache(),
 		events:        newEventQueue(),
+		ownerChecks:   rate.NewLimiter(maxOwnerChecksPerSecond, maxOwnerChecksPerSecond),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		diskReads:     semaphore.NewWeighted(maxDiskReads),
 		recordWrites:  semaphore.NewWeighted(maxRecordWrites),
@@ -183,14 +190,14 @@ func New(options Options) (*Service, error) {
 		s.takedowns.Store(stream, takedown)
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, classControl})
+	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, classMessage})
 	s.saves = newMessengers(options.Network, "ingest-save", saveConnectionCount, receiver{s, classProgress})
 	s.repairs = newMessengers(options.Network, "ingest-repair", ownership.RepairConnectionCount, repairReceiver{receiver{s, classRepair}})
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)
 	s.rpcServer, s.rpcListener = options.Network.NewGRPCServer(holderProtocol, listServerOptions()...)
 	logpb.RegisterHolderServer(s.rpcServer, holderServer{service: s})
-	s.metrics = newMetrics(options.Metrics, s.getSummary)
+	s.metrics = newMetrics(options.Metrics, s.getSummary, func() time.Duration { return s.events.getDelay(classRequest) })
 	return s, nil
 }
 
@@ -258,6 +265,9 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) handleTick(node *ownership.Node, now time.Time) {
 	node.ObserveQueueDelay(now, max(s.options.GetQueueDelay(), s.events.getDelay(classRequest)))
+	if !s.overload.observeTick(now, s.events.getBusyTime(), node.LacksCPU(now), node.CountStreams()) {
+		return
+	}
 	node.HandleTick(now)
 	s.options.Log.PrioritizeScrub(node.TakeStreamsToScrub()...)
 	if growth := node.TakeSaveDelayGrowth(); growth > 0 {
