@@ -112,6 +112,7 @@ type broadcastState struct {
 	// maxBitrateBps is the cluster's maximum, or 0 if it is unknown.
 	maxBitrateBps int64
 	backup        backupConnection
+	busyNodes     busyNodes
 
 	mu          sync.Mutex // Guards the fields below.
 	baseURLs    []string   // The latest upload_urls, then options.URLs.
@@ -342,6 +343,7 @@ func (p *Publisher) recordAcknowledgement(result acknowledgement, request *hedge
 // setUploadURLs prefers the usable ones of uploadURLs, or else the node that has sent them. After a hedge, that node
 // follows the owner: its connection is open, and a new one may wait behind thousands of viewers.
 func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
+	p.busyNodes.byURL.Clear()
 	responderURL := request.baseURLs[request.final.nodeIndex]
 	if !isPlainURL(responderURL) {
 		uploadURLs = slices.DeleteFunc(uploadURLs, isPlainURL)
@@ -374,6 +376,7 @@ func (p *Publisher) newRequest(method, broadcastPath string, hedgeDelay time.Dur
 		header:     http.Header{"Authorization": {"Bearer " + p.options.Key}},
 		onRetry:    p.options.OnRetry,
 		hedgeDelay: hedgeDelay,
+		busyNodes:  &p.busyNodes,
 	}
 }
 

@@ -57,3 +57,24 @@ func TestLateRefusalsEndTheHedges(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalForCapacityOutlastsItsSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refuse := newRejectingNode(http.StatusServiceUnavailable, api.ProblemNoCapacity, 30*time.Second)
+		transport := &fakeTransport{nodes: map[string]fakeNode{"a": refuse, "b": refuse}}
+		publisher, _ := NewPublisher(PublisherOptions{URLs: buildBaseURLs("a", "b"), Stream: "a", Key: "k", Transport: transport, MaxBacklog: 2 * time.Second})
+		for startedAt := time.Now(); time.Since(startedAt) < 25*time.Second; {
+			if _, err := publishSegment(t, publisher); !hasProblemType(err, api.ProblemNoCapacity) {
+				t.Fatalf("PublishSegment = %v, expected the refusal", err)
+			}
+		}
+		if len(transport.requests) != 2 {
+			t.Errorf("requests = %v, expected one for each node", listAttempts(transport))
+		}
+		transport.setNode("b", acknowledgeUpload)
+		time.Sleep(5 * time.Second)
+		if _, err := publishSegment(t, publisher); err != nil {
+			t.Errorf("PublishSegment after the retry hint = %v, expected success", err)
+		}
+	})
+}

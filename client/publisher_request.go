@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -49,6 +50,8 @@ type hedgedRequest struct {
 	body       []byte
 	onRetry    func(cause error)
 	hedgeDelay time.Duration
+	// busyNodes outlasts the request, because a refusal for capacity applies to the next one too.
+	busyNodes *busyNodes
 	// deadline, unless zero, is the time after which no attempt starts. One that progresses continues.
 	deadline time.Time
 	// promoted, unless nil, is closed once the acknowledgement no longer waits for an earlier part. Until then the
@@ -78,8 +81,18 @@ type hedgedRequest struct {
 type uploadNodeState struct {
 	attemptCount int
 	retryAt      time.Time
+	// isBusy is true if retryAt is the hint of a refusal for capacity.
+	isBusy bool
 	// hasRefusedConnection describes the last attempt, once that has ended.
 	hasRefusedConnection bool
+}
+
+// precedesNode reports whether n is tried before other, which precedes it in baseURLs.
+func (n uploadNodeState) precedesNode(other uploadNodeState) bool {
+	if now := time.Now(); (n.isBusy && now.Before(n.retryAt)) || (other.isBusy && now.Before(other.retryAt)) {
+		return n.retryAt.Before(other.retryAt)
+	}
+	return n.attemptCount < other.attemptCount
 }
 
 // sendUntilFinal returns the first success or permanent rejection. Otherwise its error wraps the
@@ -93,6 +106,7 @@ func (r *hedgedRequest) sendUntilFinal(ctx context.Context) (acknowledgement, er
 		exchanges.Wait()
 	}()
 	r.startedAt, r.nodes = time.Now(), make([]uploadNodeState, len(r.baseURLs))
+	r.lastErr = r.busyNodes.restoreRetryTimes(r.baseURLs, r.nodes)
 	finished := make(chan *uploadAttempt)
 	for ctx.Err() == nil {
 		advancedAt := r.reviewAttempts()
@@ -182,7 +196,7 @@ func (r *hedgedRequest) planAttempt() (nodeIndex int, startAt time.Time) {
 	nodeIndex = -1
 	for index, node := range r.nodes {
 		isInFlight := len(r.inFlight) > 0 && r.inFlight[0].nodeIndex == index
-		if !isInFlight && (nodeIndex < 0 || node.attemptCount < r.nodes[nodeIndex].attemptCount) {
+		if !isInFlight && (nodeIndex < 0 || node.precedesNode(r.nodes[nodeIndex])) {
 			nodeIndex = index
 		}
 	}
@@ -253,6 +267,8 @@ func (r *hedgedRequest) isFinalAttemptLate() bool {
 func (r *hedgedRequest) recordFailure(nodeIndex int, err error) {
 	failed := &r.nodes[nodeIndex]
 	failed.retryAt, failed.hasRefusedConnection = time.Now().Add(max(getRetryAfter(err), nodeRetryDelay)), errors.Is(err, syscall.ECONNREFUSED)
+	r.busyNodes.recordFailure(r.baseURLs[nodeIndex], failed.retryAt, err)
+	failed.isBusy = hasProblemType(err, api.ProblemNoCapacity)
 	if nodeIndex == 0 && len(r.nodes) > 1 && failed.hasRefusedConnection && r.failureCount >= outageFailureCount {
 		return // The probe has cost nothing, so it delays no other attempt.
 	}

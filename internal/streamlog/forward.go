@@ -107,9 +107,11 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 	if route.GetOwner() == "" && (request.End || request.Index > 0 || request.Part.GetIndex() > 0) {
 		route = s.locateRoute(ctx, request.Stream)
 	}
-	if route.GetOwner() == "" && !request.End && s.overload.refusesStarts.Load() {
-		s.metrics.refusedStarts.Inc()
-		return nil, newOverloadProblem(request.Stream)
+	if route.GetOwner() == "" && !request.End {
+		if refusal := s.overload.checkStart(request.Stream); refusal != nil {
+			s.metrics.refusedStarts.Inc()
+			return nil, refusal
+		}
 	}
 	for ; ; record = s.getKnownRecord(request.Stream) {
 		response := s.submitToOwner(ctx, route, record, request)

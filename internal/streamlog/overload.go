@@ -1,8 +1,6 @@
 package streamlog
 
 import (
-	"math/rand/v2"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -16,18 +14,21 @@ const (
 	utilizationPeriod = 2 * time.Second
 	// With fewer than minOverloadStreamCount streams, a lack of CPU time has another cause, which refused starts would not remove.
 	minOverloadStreamCount = 128
-	// A refused start is repeated at the same node after one to two minStartRetryDelay.
-	minStartRetryDelay = 5 * time.Second
+	// The retry hint of a refused start grows with the duration of the overload. A pause of under maxStartRetryDelay does not end that.
+	minStartRetryDelay = 4 * time.Second
+	maxStartRetryDelay = 30 * time.Second
 )
 
-// overloadState decides what a server without spare time omits. Only ticks call its methods.
+// overloadState decides what a server without spare time omits. Only ticks call observeTick.
 type overloadState struct {
-	refusesStarts atomic.Bool
+	refusesStartsSince atomic.Pointer[time.Time] // Nil while starts are accepted.
 
-	utilization    float64
-	busyTime       time.Duration
-	observedAt     time.Time
-	hasSkippedTick bool
+	utilization float64
+	busyTime    time.Duration
+	observedAt  time.Time
+	// startedAt and overloadedAt are the first and the last tick of the latest overload.
+	startedAt, overloadedAt time.Time
+	hasSkippedTick          bool
 }
 
 // observeTick takes eventQueue.getBusyTime, and reports whether the node must run its timers. They visit every stream,
@@ -38,14 +39,23 @@ func (o *overloadState) observeTick(now time.Time, busyTime time.Duration, lacks
 		o.utilization += weight * (float64(busyTime-o.busyTime)/float64(elapsed) - o.utilization)
 		o.busyTime, o.observedAt = busyTime, now
 	}
-	o.refusesStarts.Store((lacksCPU && streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization)
+	var since *time.Time
+	if (lacksCPU && streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization {
+		if now.Sub(o.overloadedAt) > maxStartRetryDelay {
+			o.startedAt = now
+		}
+		o.overloadedAt, since = now, new(o.startedAt)
+	}
+	o.refusesStartsSince.Store(since)
 	o.hasSkippedTick = lacksCPU && !o.hasSkippedTick
 	return !o.hasSkippedTick
 }
 
-// newOverloadProblem refuses a stream without holders, so that the running broadcasts keep the CPU time.
-func newOverloadProblem(stream string) *api.Problem {
-	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemNoCapacity,
-		"stream %q cannot start, because this server lacks CPU time for its running broadcasts", stream,
-	).WithRetryAfter(minStartRetryDelay + rand.N(minStartRetryDelay))
+// checkStart returns the refusal of a stream without holders, or nil.
+func (o *overloadState) checkStart(stream string) *api.Problem {
+	since := o.refusesStartsSince.Load()
+	if since == nil {
+		return nil
+	}
+	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))
 }

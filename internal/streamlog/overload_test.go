@@ -186,8 +186,8 @@ func TestFullEventQueueRefusesStartsBeforeEventsAreLate(t *testing.T) {
 			now, busyTime = now.Add(step.duration), busyTime+step.busyTime
 			overload.observeTick(now, busyTime, false, 0)
 		}
-		if actual := overload.refusesStarts.Load(); actual != step.expected {
-			t.Errorf("refusesStarts = %t after %+v", actual, step)
+		if actual := overload.checkStart(testStream) != nil; actual != step.expected {
+			t.Errorf("refusal = %t after %+v", actual, step)
 		}
 	}
 }

@@ -90,6 +90,8 @@ type failoverTransport struct {
 	body    []byte
 	// needsEtcd is true for a request of HLS ingest, with which a server itself starts or ends a run.
 	needsEtcd bool
+	// isStart is true for a publisher's request for a stream without known holders.
+	isStart bool
 }
 
 // forwardAttempt is the request to one server.
@@ -161,6 +163,9 @@ func (t *failoverTransport) startAttempt(request *http.Request, server cluster.N
 	}
 	go func() {
 		attempt.response, attempt.err = t.transport.RoundTrip(forwarded)
+		if attempt.err == nil && t.isStart {
+			t.startRefusals.observeResponse(server, attempt.response)
+		}
 		finished <- attempt
 	}()
 	return attempt

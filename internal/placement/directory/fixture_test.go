@@ -159,6 +159,9 @@ type fakeServer struct {
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
 	prefetchCount       atomic.Int64
+	// While refusesUploads is true, each request gets no-capacity and counts in refusedUploadCount.
+	refusesUploads     atomic.Bool
+	refusedUploadCount atomic.Int64
 	// openPaths has the paths of the requests whose bodies are being read.
 	openPaths sync.Map
 	resumed   chan struct{} // Nil unless the server is paused.
@@ -226,6 +229,11 @@ func (s *fakeServer) ListStreamLoads() map[string]placement.StreamLoad {
 
 func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.waitWhilePaused()
+	if s.refusesUploads.Load() {
+		s.refusedUploadCount.Add(1)
+		api.WriteError(writer, api.NewStartRefusal("any", time.Minute))
+		return
+	}
 	s.openPaths.Store(request.URL.Path, true)
 	body, _ := io.ReadAll(request.Body)
 	s.openPaths.Delete(request.URL.Path)

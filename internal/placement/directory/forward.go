@@ -37,6 +37,7 @@ type forwarder struct {
 	bodies    *requestbody.Reader
 	// Playback needs no key, so it must not be able to take the slots of uploads.
 	playbackSlots, uploadSlots *semaphore.Weighted
+	startRefusals              startRefusals
 }
 
 func newForwarder(service *Service) *forwarder {
@@ -115,9 +116,17 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	needsEtcd := request.PathValue("file") != ""
+	servers := f.listServers(stream, needsEtcd)
+	// ffmpeg repeats nothing, so its files go to a server, which repeats them.
+	isStart := request.Method == http.MethodPut && !needsEtcd && f.findLocation(stream) == nil
+	if isStart {
+		if servers, err = f.startRefusals.filterServers(stream, servers); err != nil {
+			return err
+		}
+	}
 	proxy := httputil.ReverseProxy{
 		Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.Out.Header.Del("Expect") },
-		Transport: &failoverTransport{f, f.listServers(stream, needsEtcd), body, needsEtcd},
+		Transport: &failoverTransport{f, servers, body, needsEtcd, isStart},
 		ModifyResponse: func(*http.Response) error {
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.
 			return nil

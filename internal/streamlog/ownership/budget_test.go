@@ -165,7 +165,7 @@ func TestPollsHaveABudgetAndReachEveryStream(t *testing.T) {
 			s.runFor(5 * time.Second)
 			s.resetCounts()
 			s.runFor(21 * time.Second)
-			expectCount(t, "reads", s.readCount, 2000, 2100)
+			expectCount(t, "reads", s.readCount, 2000, 2200) // 100 polls a second, and the reads of two takeovers a second.
 			expectCount(t, "streams with a read", len(s.readCounts), loadedStreamCount/2, loadedStreamCount)
 		})
 	}
