@@ -34,7 +34,7 @@ Its directory then had the segments 1 to 140 without a marker, and ffmpeg decode
 - Each commit writes the whole playlist, about 70 bytes for each segment. A recording therefore ends after 21,600 segments.
 - A poll has the whole window, about 25 KB every 2 s, or 2% of a stream of 6 Mbit/s. Both figures are calculated.
 - Segments are copied one by one, oldest first. A backlog loses nothing as long as that is faster than real time.
-- An unavailable segment blocks its successors until it is 285 s old, and then becomes a gap.
+- An unavailable segment first blocked its successors until it was 285 s old. That [lost them](bug-recorder-omits-segments.md), so it is now a gap at once.
 
 **A wrong guess.** The recorder first took any recent answer "offline" as evidence that it had missed nothing. After a stop that outlasted the whole window,
 the next broadcast then had no marker. Only a process that has seen the window end, and has polled since, now omits it.

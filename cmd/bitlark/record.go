@@ -7,9 +7,8 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/archive"
@@ -30,7 +29,7 @@ type RecordCommand struct {
 	PlaybackSecretFile string    `type:"path" help:"The nodes' playback-secret-file, for streams that are or become private."`
 }
 
-// Run records until ctx ends, or each clip is complete.
+// Run records until ctx ends, or each clip has ended. It returns nil only if no archive lacks a segment.
 func (c *RecordCommand) Run(ctx context.Context) error {
 	if c.Start.IsZero() != c.End.IsZero() {
 		return errors.New("--start and --end must be set together")
@@ -52,16 +51,26 @@ func (c *RecordCommand) Run(ctx context.Context) error {
 			recorders = append(recorders, &archive.Recorder{Window: window, Store: store, Root: root, Rendition: c.Rendition, Logger: slog.With("stream", stream)})
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, recorder := range recorders {
-		group.Go(func() error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group sync.WaitGroup
+	results := make([]error, len(recorders))
+	for index, recorder := range recorders {
+		group.Go(func() {
+			var err error
 			if c.Start.IsZero() {
-				return recorder.RecordStream(ctx)
+				err = recorder.RecordStream(ctx)
+				cancel() // An unreadable archive stops the command at its start. A failed clip leaves the others running.
+			} else {
+				err = recorder.RecordClip(ctx, c.Start, c.End)
 			}
-			return recorder.RecordClip(ctx, c.Start, c.End)
+			if err != nil {
+				results[index] = fmt.Errorf("%s: %w", recorder.Root, err)
+			}
 		})
 	}
-	return group.Wait()
+	group.Wait()
+	return errors.Join(results...)
 }
 
 func (c *RecordCommand) newWindow(stream string) (*client.Window, error) {

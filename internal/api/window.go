@@ -50,6 +50,10 @@ type WindowListing struct {
 	// IsComplete is false during a repair, after the loss of both holders, or if neither the second holder nor etcd answers.
 	// Segments may then lack any saved segment, and PreviousNumber may be too low.
 	IsComplete bool `json:"complete"`
+	// IsLive is true while a broadcast runs. It counts only with IsComplete.
+	IsLive bool `json:"live"`
+	// Time is the arrival of the request, by the clock of the server.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // SelectRange returns the segments with content that overlap the time from start to end. A zero end is that of the

@@ -1,33 +1,27 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/client"
-	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	pollInterval = 2 * time.Second
-	// maxUncommittedCount bounds the segments that a second crash makes the recorder fetch again.
-	maxUncommittedCount = 8
-	// maxAwaitedAge is the age at which an unavailable segment becomes a gap, because its successors would expire next.
-	maxAwaitedAge = segment.WindowDuration - 15*time.Second
-	// minIdleTime without a segment exceeds the 90 s after which a silent broadcast has ended.
-	minIdleTime = 3 * time.Minute
-	// clipEndDelay is the wait for a segment that reaches the end of a clip. The broadcast may have ended before.
-	clipEndDelay = 15 * time.Second
-	// maxClipFailureCount consecutive failed polls end the recording of a clip.
-	maxClipFailureCount = 15
+	// stopTimeout bounds the work after the end of the context of RecordStream.
+	stopTimeout = 10 * time.Second
+	// maxReportedGapCount bounds the gaps that an error names.
+	maxReportedGapCount = 10
 )
 
 // Window is the part of *client.Window that a Recorder uses.
@@ -46,162 +40,104 @@ type Recorder struct {
 	Rendition string
 	Logger    *slog.Logger
 
-	// current is nil after a failed write.
-	current *recording
-	// idleAt is the start of the latest poll at which the last recorded segment was known to end its broadcast and the window.
-	idleAt time.Time
+	// index is nil after a failed write. readAt is the time of its read.
+	index  *archiveIndex
+	readAt time.Time
+	// clip is nil in RecordStream.
+	clip *clipRange
+	// firstNumber is the lowest number that the archive needs, or 0 while that is unknown.
+	firstNumber uint64
+	// gaps has the markers that may stand for saved segments, by the number of their entry.
+	gaps map[uint64]string
+	// failureCounts has the listed segments whose fetch has failed.
+	failureCounts map[uint64]int
+	// skippedAfter maps a recent number without content in Rendition to the last number with content before it.
+	skippedAfter map[uint64]uint64
 	// omittedNumber is the latest segment of a broadcast without Rendition.
 	omittedNumber uint64
+	tail          tailEvidence
 }
 
-// RecordStream records the window and all later segments until ctx ends. It fails only if it cannot read the archive at its start.
+// RecordStream records the window and all later segments until ctx ends. It fails at once if it cannot read the archive at its start.
+// Otherwise it returns nil only if the archive has each segment that was saved from the start of its first window to the end of ctx.
 func (r *Recorder) RecordStream(ctx context.Context) error {
 	if err := r.readArchive(ctx); err != nil {
 		return err
 	}
-	r.Logger.Info("recording", "playlist", path.Join(r.Root, playlistName), "after_segment", r.current.lastNumber)
-	for isRunning, wasFailing := true, false; isRunning; isRunning = timing.SleepFor(ctx, pollInterval) {
-		_, err := r.pollWindow(ctx, func(listing client.WindowListing) (client.WindowListing, error) { return listing, nil })
-		isFailing := err != nil && !errors.Is(err, client.ErrStreamOffline) && ctx.Err() == nil
-		if isFailing && !wasFailing {
+	r.Logger.Info("recording", "playlist", path.Join(r.Root, playlistName), "after_segment", getNumber(r.index.getLastEntry()))
+	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
+	for wasFailing := false; ctx.Err() == nil; timing.SleepFor(ctx, pollInterval) {
+		_, err := r.pollWindow(workContext)
+		if err != nil && !wasFailing {
 			r.Logger.Error("the recording is interrupted; it loses segments if this lasts 4 minutes", "error", err)
-		} else if wasFailing && !isFailing && ctx.Err() == nil {
+		} else if err == nil && wasFailing {
 			r.Logger.Info("the recording continues")
 		}
-		wasFailing = isFailing
+		wasFailing = err != nil
 	}
-	return nil
-}
-
-// RecordClip records the segments that overlap the time from start to end, below Root. It waits for an end in the future.
-func (r *Recorder) RecordClip(ctx context.Context, start, end time.Time) error {
-	r.Root = path.Join(r.Root, fmt.Sprintf("clip-%s-%s", start.UTC().Format(clipTimeLayout), end.UTC().Format(clipTimeLayout)))
-	if err := r.readArchive(ctx); err != nil {
-		return err
+	listing, err := r.pollWindow(workContext)
+	if err == nil && (!listing.IsComplete || !r.hasNewestSegment(listing)) {
+		err = errors.New("no complete listing of the window shows them")
 	}
-	for failureCount := 0; ; {
-		isLate := time.Since(end) > clipEndDelay
-		listing, err := r.pollWindow(ctx, func(listing client.WindowListing) (client.WindowListing, error) {
-			segments, err := listing.SelectRange(start, end)
-			return client.WindowListing{Segments: segments, IsComplete: true}, err
-		})
-		problem, isProblem := errors.AsType[*client.Problem](err)
-		isEmpty := errors.Is(err, client.ErrStreamOffline) || isProblem && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone)
-		hasReachedEnd := slices.ContainsFunc(listing.Segments, func(listed client.WindowSegment) bool {
-			return !listed.ProgramTime.Add(listed.GetDuration()).Before(end)
-		})
-		switch {
-		case err != nil && !isEmpty:
-			if failureCount++; failureCount == maxClipFailureCount || isProblem && problem.Status < http.StatusInternalServerError {
-				return err
-			}
-		case !isLate && !hasReachedEnd:
-			failureCount = 0
-		case r.current.lastNumber == 0 && r.omittedNumber != 0:
-			return fmt.Errorf("rendition is %q, which no broadcast of that time has", r.Rendition)
-		case r.current.lastNumber == 0:
-			return cmp.Or(err, client.ErrSegmentExpired)
-		default:
-			last := r.current.getLastEntry()
-			r.Logger.Info("clip recorded", "playlist", path.Join(r.Root, playlistName), "start", r.current.entries[0].ProgramTime, "end", last.ProgramTime.Add(last.Duration))
-			return nil
-		}
-		if !timing.SleepFor(ctx, pollInterval) {
-			return ctx.Err()
-		}
+	if err != nil {
+		err = fmt.Errorf("the recording may lack its last segments: %w", err)
 	}
+	return errors.Join(r.checkGaps(), err)
 }
 
 func (r *Recorder) readArchive(ctx context.Context) (err error) {
-	if r.current == nil {
-		r.current, err = readRecording(ctx, r.Store, r.Root)
+	if r.gaps == nil {
+		r.gaps, r.failureCounts = make(map[uint64]string), make(map[uint64]int)
+	}
+	if r.index == nil {
+		r.index, err = readIndex(ctx, r.Store, r.Root)
+		r.readAt = time.Now()
 	}
 	return err
 }
 
-// pollWindow records the result of selectSegments. It returns nil if none of them is left.
-func (r *Recorder) pollWindow(ctx context.Context, selectSegments func(client.WindowListing) (client.WindowListing, error)) (client.WindowListing, error) {
+// pollWindow returns nil if the archive has each listed segment that it needs. A stream without a window has an empty listing.
+func (r *Recorder) pollWindow(ctx context.Context) (client.WindowListing, error) {
 	if err := r.readArchive(ctx); err != nil {
 		return client.WindowListing{}, err
 	}
 	startedAt := time.Now()
 	listing, err := r.Window.ListSegments(ctx)
-	var selected client.WindowListing
-	if err == nil {
-		selected, err = selectSegments(listing)
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status == http.StatusForbidden {
+		err = fmt.Errorf("%w (a private stream needs --playback-secret-file with a current secret)", err)
 	}
-	if err == nil {
-		var storeErr error
-		if err, storeErr = r.copySegments(ctx, selected.Segments, selected.IsComplete); storeErr != nil {
-			r.current, err = nil, storeErr
-		}
+	if errors.Is(err, client.ErrStreamOffline) {
+		listing, err = client.WindowListing{IsComplete: true}, nil
 	}
-	isCaughtUp := err == nil && listing.IsComplete && len(selected.Segments) > 0
-	if isCaughtUp && time.Since(r.current.getLastEntry().ProgramTime) > minIdleTime || errors.Is(err, client.ErrStreamOffline) && r.isIdle() {
-		r.idleAt = startedAt
+	if err != nil {
+		return client.WindowListing{}, err
 	}
-	return listing, err
+	fetchErr, storeErr := r.copySegments(ctx, listing)
+	if storeErr != nil {
+		r.index = nil
+		return listing, storeErr
+	}
+	if fetchErr == nil && listing.IsComplete {
+		r.tail.addListing(listing, startedAt)
+	}
+	return listing, fetchErr
 }
 
-// copySegments adds the new ones of segments in order, up to the first that is unavailable, and commits them.
-func (r *Recorder) copySegments(ctx context.Context, segments []client.WindowSegment, isComplete bool) (fetchErr, storeErr error) {
-	// previousNumber is the last segment that is recorded, or will never be.
-	previousNumber := r.current.lastNumber
-	if count := len(segments); count > 0 && segments[count-1].Number < previousNumber && segments[0].ProgramTime.After(r.current.getLastEntry().ProgramTime) {
-		previousNumber = 0 // A new cluster counts from 1 again.
+// checkGaps returns an error that names the gaps.
+func (r *Recorder) checkGaps() error {
+	if len(r.gaps) == 0 {
+		return nil
 	}
-	for _, listed := range segments {
-		if listed.Number <= previousNumber {
-			continue
-		}
-		mayWait := time.Since(listed.ProgramTime) < maxAwaitedAge
-		if !isComplete && mayWait && listed.Number > previousNumber+1 {
-			fetchErr = fmt.Errorf("a repair may add a segment before segment %d", listed.Number)
-			break
-		}
-		if previousNumber = listed.Number; r.omitOtherRendition(listed) || listed.IsGap {
-			continue
-		}
-		body, err := r.Window.FetchSegment(ctx, listed)
-		if err != nil && (ctx.Err() != nil || mayWait && !errors.Is(err, client.ErrSegmentExpired)) {
-			fetchErr = err
-			break
-		} else if err != nil {
-			continue
-		}
-		if storeErr = r.current.addSegment(ctx, listed, body, r.describeGap(listed)); storeErr == nil && len(r.current.entries)-r.current.committedCount >= maxUncommittedCount {
-			storeErr = r.current.commitPlaylist(ctx)
-		}
-		if r.idleAt = (time.Time{}); storeErr != nil {
-			return nil, storeErr
-		}
+	var ranges []string
+	for _, number := range slices.Sorted(maps.Keys(r.gaps))[:min(len(r.gaps), maxReportedGapCount)] {
+		ranges = append(ranges, r.gaps[number])
 	}
-	return fetchErr, r.current.commitPlaylist(ctx)
+	return fmt.Errorf("the recording may lack the segments %s; the count of its gaps is %d", strings.Join(ranges, ", "), len(r.gaps))
 }
 
-// omitOtherRendition reports whether the broadcast of listed lacks Rendition. It logs the start of each run of such segments.
-func (r *Recorder) omitOtherRendition(listed client.WindowSegment) bool {
-	if r.Rendition == "" || listed.Rendition == r.Rendition {
-		return false
-	}
-	if r.omittedNumber == 0 || listed.PreviousNumber > r.omittedNumber {
-		r.Logger.Error("the broadcast lacks the rendition, and is not recorded", "rendition", r.Rendition, "default_rendition", listed.Rendition, "segment", listed.Number)
-	}
-	r.omittedNumber = max(r.omittedNumber, listed.Number)
-	return true
-}
-
-// isIdle reports whether each segment after the last recorded one is still in the window.
-func (r *Recorder) isIdle() bool { return time.Since(r.idleAt) < maxAwaitedAge }
-
-// describeGap returns and logs the vod.Entry.Gap of listed. A segment without a predecessor begins a new window. Its
-// number can jump, and then only uninterrupted polls show that no segment is lost.
-func (r *Recorder) describeGap(listed client.WindowSegment) string {
-	lastNumber := r.current.lastNumber
-	if lastNumber == 0 || listed.Number <= lastNumber+1 || listed.PreviousNumber == lastNumber || listed.PreviousNumber == 0 && r.isIdle() {
-		return ""
-	}
-	gap := fmt.Sprintf("%d-%d", lastNumber+1, listed.Number-1)
-	r.Logger.Warn("the recording has a gap", "segments", gap, "until", listed.ProgramTime)
-	return gap
+// hasNewestSegment reports whether no segment can have expired after the last entry. The archive has all segments of listing.
+func (r *Recorder) hasNewestSegment(listing client.WindowListing) bool {
+	return len(listing.Segments) > 0 || r.tail.newestNumber == 0 || r.tail.isIdle()
 }

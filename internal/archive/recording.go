@@ -1,13 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"bitlark.example/bitlark/client"
@@ -18,91 +20,138 @@ import (
 
 const (
 	// playlistName is that of the index, and of each recording's media playlist.
-	playlistName   = "index.m3u8"
-	nameTimeLayout = "20060102T150405Z"
-	clipTimeLayout = "20060102T150405.999Z"
+	playlistName = "index.m3u8"
 	// maxEntryCount bounds the playlist, which each commit writes whole, to 2 MB. It is 12 hours of 2 s segments.
 	maxEntryCount = 21_600
 	// minPauseDuration without a segment starts the next recording.
 	minPauseDuration = segment.WindowDuration
 	// maxGapDuration is the longest gap within a recording.
 	maxGapDuration = time.Hour
+	// maxSampleInterval exceeds the time between two packets of a track that has not stopped.
+	maxSampleInterval = time.Second
 )
 
-// recording is the newest recording of an archive. After an error it may differ from the store, and must be read again.
+// errUnusable marks a playlist that the store has reported as absent, or that is malformed.
+var errUnusable = errors.New("unusable playlist")
+
+// recording is one directory of an archive.
 type recording struct {
-	store Store
-	// root is the directory of the archive, and name that of the recording in it. name is "" in an empty archive.
-	root, name string
-	entries    []vod.Entry
-	// committedCount of entries are in the stored playlist.
-	committedCount int
-	// lastNumber is the segment of the last entry, or 0.
-	lastNumber uint64
-	// peakBitrateBps covers the entries that this process has added.
-	peakBitrateBps int64
+	store     Store
+	directory string
+	// entries ascend by number.
+	entries []vod.Entry
+	version Version
+	// isModified is true if entries differ from the stored playlist.
+	isModified bool
+	// tracks are those with samples in the first segment. They are nil until readTracks, and empty for an unknown format.
+	tracks media.TrackList
 }
 
-func readRecording(ctx context.Context, store Store, root string) (*recording, error) {
-	r, indexPath := &recording{store: store, root: root}, path.Join(root, playlistName)
-	index, err := store.ReadFile(ctx, indexPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
-	} else if err != nil {
+// readRecording returns an empty recording together with errUnusable.
+func readRecording(ctx context.Context, store Store, directory string) (*recording, error) {
+	r := &recording{store: store, directory: directory}
+	playlist, version, err := store.ReadFile(ctx, r.getPath(playlistName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	lines := strings.Split(strings.TrimSpace(string(index)), "\n")
-	r.name = path.Dir(lines[len(lines)-1])
-	playlist, err := store.ReadFile(ctx, r.getPath(playlistName))
 	if err == nil {
+		r.version = version
 		r.entries, err = vod.ParsePlaylist(playlist)
 	}
-	if err == nil {
-		uri := r.getLastEntry().URI
-		r.lastNumber, err = strconv.ParseUint(strings.TrimSuffix(uri, path.Ext(uri)), 10, 64)
+	if err == nil && slices.ContainsFunc(r.entries, func(entry vod.Entry) bool { return getNumber(entry) == 0 }) {
+		r.entries, err = nil, errors.New("a URI has no segment number")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the recording that %s names is unusable; delete that file to start a new one: %w", indexPath, err)
+		return r, fmt.Errorf("%w %s: %w", errUnusable, r.getPath(playlistName), err)
 	}
-	r.committedCount = len(r.entries)
 	return r, nil
 }
 
-func (r *recording) getPath(file string) string { return path.Join(r.root, r.name, file) }
+func (r *recording) getPath(file string) string { return path.Join(r.directory, file) }
 
-// getLastEntry returns the zero Entry in an empty archive.
-func (r *recording) getLastEntry() vod.Entry {
-	if len(r.entries) == 0 {
-		return vod.Entry{}
+func (r *recording) getLastEntry() vod.Entry { return r.entries[len(r.entries)-1] }
+
+// findIndex returns the index of the first entry from number on, and whether that has number.
+func (r *recording) findIndex(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.entries, number, func(entry vod.Entry, number uint64) int { return cmp.Compare(getNumber(entry), number) })
+}
+
+func (r *recording) readTracks(ctx context.Context) error {
+	if r.tracks != nil {
+		return nil
 	}
-	return r.entries[len(r.entries)-1]
+	content, _, err := r.store.ReadFile(ctx, r.getPath(cmp.Or(r.entries[0].MapURI, r.entries[0].URI)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.tracks = selectSampledTracks(media.ListTracks(content))
+	return nil
 }
 
-// canAppend is false after a pause, which usually separates two shows. No tag ends EXT-X-MAP.
-func (r *recording) canAppend(listed client.WindowSegment, hasGap bool) bool {
-	last := r.getLastEntry()
-	pause := listed.ProgramTime.Sub(last.ProgramTime.Add(last.Duration))
-	isPause := pause > maxGapDuration || !hasGap && pause >= minPauseDuration
-	return listed.Number > r.lastNumber && !isPause && len(r.entries) < maxEntryCount && path.Ext(last.URI) == vod.GetExtension(listed.ContentType)
+func selectSampledTracks(tracks media.TrackList) media.TrackList {
+	sampled := maps.Clone(tracks)
+	maps.DeleteFunc(sampled, func(_ string, hasSamples bool) bool { return !hasSamples })
+	return sampled
 }
 
-// addSegment writes the files of listed. gap is vod.Entry.Gap. The segment counts after the next commitPlaylist.
-func (r *recording) addSegment(ctx context.Context, listed client.WindowSegment, body []byte, gap string) error {
-	if !r.canAppend(listed, gap != "") {
-		if err := r.commitPlaylist(ctx); err != nil {
-			return err
+// canAdd reports whether entry, whose segment has tracks, belongs in r. It requires readTracks. No tag ends EXT-X-MAP.
+func (r *recording) canAdd(entry vod.Entry, tracks media.TrackList) bool {
+	index, _ := r.findIndex(getNumber(entry))
+	switch {
+	case path.Ext(entry.URI) != path.Ext(r.entries[0].URI):
+		return false
+	case index == 0:
+		return !isPause(entry, r.entries[0]) && r.canContinueTracks(tracks, true)
+	case index == len(r.entries) && (index >= maxEntryCount || isPause(r.getLastEntry(), entry)):
+		return false
+	}
+	return r.canContinueTracks(tracks, entry.Discontinuity && entry.Duration >= maxSampleInterval)
+}
+
+// isPause reports whether the time between previous and next is that between two shows.
+func isPause(previous, next vod.Entry) bool {
+	pause := next.ProgramTime.Sub(previous.ProgramTime.Add(previous.Duration))
+	return pause > maxGapDuration || next.Gap == "" && pause >= minPauseDuration
+}
+
+// canContinueTracks follows hls.js and ffmpeg, which take their tracks from the first segment. A declared track without
+// samples counts as interrupted, and as removed only if needsSamples.
+func (r *recording) canContinueTracks(tracks media.TrackList, needsSamples bool) bool {
+	if len(r.tracks) == 0 || len(tracks) == 0 {
+		return true
+	}
+	for key, hasSamples := range tracks {
+		if hasSamples && !r.tracks[key] {
+			return false
 		}
-		*r = recording{store: r.store, root: r.root, name: fmt.Sprintf("%s-%d", listed.ProgramTime.UTC().Format(nameTimeLayout), listed.Number)}
 	}
-	entry := vod.Entry{
-		URI: strconv.FormatUint(listed.Number, 10) + vod.GetExtension(listed.ContentType), ProgramTime: listed.ProgramTime, Duration: listed.GetDuration(),
-		Discontinuity: len(r.entries) > 0 && (listed.Discontinuity || listed.PreviousNumber != r.lastNumber), Gap: gap,
+	for key := range r.tracks {
+		if hasSamples, isDeclared := tracks[key]; !isDeclared || needsSamples && !hasSamples {
+			return false
+		}
 	}
-	r.peakBitrateBps = max(r.peakBitrateBps, int64(float64(8*len(body))/max(listed.DurationSeconds, 0.001)))
+	return true
+}
+
+// buildEntry returns the entry of listed, if the archive may lack the segments from gapStart.
+func buildEntry(listed client.WindowSegment, gapStart uint64) vod.Entry {
+	return vod.Entry{
+		URI: strconv.FormatUint(listed.Number, 10) + vod.GetExtension(listed.ContentType), Gap: formatGap(gapStart, listed.Number),
+		ProgramTime: listed.ProgramTime, Duration: listed.GetDuration(), Discontinuity: listed.Discontinuity,
+	}
+}
+
+// addSegment writes the files of listed, and inserts its entry. The segment counts after the next commitPlaylist.
+func (r *recording) addSegment(ctx context.Context, listed client.WindowSegment, entry vod.Entry, body []byte) error {
+	index, isStored := r.findIndex(listed.Number)
+	if isStored {
+		return nil
+	}
+	entry.Discontinuity = index > 0 && !r.continuesPrevious(index, listed)
 	if initialization, fragments, _ := media.SplitMP4(body); vod.IsMP4(listed.ContentType) && len(initialization) > 0 {
-		if entry.Discontinuity || len(r.entries) == 0 {
+		if entry.Discontinuity || index == 0 {
 			entry.MapURI = fmt.Sprintf("init-%d.mp4", listed.Number)
-			if err := r.store.WriteFile(ctx, r.getPath(entry.MapURI), media.ContentTypeMP4, initialization); err != nil {
+			if _, err := r.store.WriteFile(ctx, r.getPath(entry.MapURI), media.ContentTypeMP4, initialization, VersionAny); err != nil {
 				return err
 			}
 		}
@@ -110,8 +159,27 @@ func (r *recording) addSegment(ctx context.Context, listed client.WindowSegment,
 			body = fragments
 		}
 	}
-	r.entries, r.lastNumber = append(r.entries, entry), listed.Number
-	return r.store.WriteFile(ctx, r.getPath(entry.URI), selectContentType(listed), body)
+	if index < len(r.entries) {
+		r.entries[index].Discontinuity = true // Until joinEntry.
+	}
+	r.entries, r.isModified = slices.Insert(r.entries, index, entry), true
+	_, err := r.store.WriteFile(ctx, r.getPath(entry.URI), selectContentType(listed), body, VersionAny)
+	return err
+}
+
+func (r *recording) continuesPrevious(index int, listed client.WindowSegment) bool {
+	return index > 0 && !listed.Discontinuity && listed.PreviousNumber == getNumber(r.entries[index-1])
+}
+
+// joinEntry shrinks the gap before the entry of listed, which has index, to gapStart. It removes a discontinuity that only the gap has caused.
+func (r *recording) joinEntry(index int, listed client.WindowSegment, gapStart uint64) {
+	entry := r.entries[index]
+	entry.Gap = formatGap(gapStart, listed.Number)
+	if entry.Gap == "" && r.continuesPrevious(index, listed) {
+		entry.Discontinuity, entry.MapURI = false, ""
+	}
+	r.isModified = r.isModified || entry != r.entries[index]
+	r.entries[index] = entry
 }
 
 // selectContentType never returns the broadcaster's own type, which could make a browser run the file as a page.
@@ -122,16 +190,10 @@ func selectContentType(listed client.WindowSegment) string {
 	return media.ContentTypeMPEGTS
 }
 
-// commitPlaylist writes the playlist if it has new entries, and after its first version the index.
-func (r *recording) commitPlaylist(ctx context.Context) error {
-	if r.committedCount == len(r.entries) {
-		return nil
+func (r *recording) commitPlaylist(ctx context.Context) (err error) {
+	if r.isModified {
+		r.isModified = false
+		r.version, err = r.store.WriteFile(ctx, r.getPath(playlistName), vod.ContentType, vod.FormatPlaylist(r.entries), r.version)
 	}
-	err := r.store.WriteFile(ctx, r.getPath(playlistName), vod.ContentType, vod.FormatPlaylist(r.entries))
-	if err == nil && r.committedCount == 0 {
-		index := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s\n", r.peakBitrateBps, path.Join(r.name, playlistName))
-		err = r.store.WriteFile(ctx, path.Join(r.root, playlistName), vod.ContentType, index)
-	}
-	r.committedCount = len(r.entries)
 	return err
 }

@@ -75,6 +75,8 @@ type Listing struct {
 	IsComplete bool
 	// IsPrefix is true if only segments after the last of Segments may be missing.
 	IsPrefix bool
+	// IsLive is true while a broadcast runs. Only the listings of clips and recorders set it.
+	IsLive bool
 }
 
 // Proof states that at ValidAt no segment or gap above NewestNumber had been saved in one rendition.

@@ -18,6 +18,7 @@ func (s *Service) ListPlayableWindow(ctx context.Context, stream, selector strin
 	}
 	s.requestLease(ctx, stream)
 	listing := described.Listing
+	listing.IsLive = described.isLive
 	if described.hasUnresolvedRange {
 		listing.IsComplete, listing.IsPrefix = false, false
 	}

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path"
@@ -14,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"bitlark.example/bitlark/internal/archive"
 	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/testkit/testwait"
@@ -65,10 +68,31 @@ func waitForRecording(t *testing.T, s3 *minio.Client, root string, segmentCount 
 	})
 }
 
+// checkConditionalWrites requires that s3 applies the conditions and reports absence as the recorder expects.
+func checkConditionalWrites(t *testing.T, s3 *minio.Client) {
+	store := archive.NewBucketStore(s3, testBucket, "conditions")
+	if _, _, err := store.ReadFile(t.Context(), "file"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("ReadFile = %v, expected %v", err, fs.ErrNotExist)
+	}
+	first, err := store.WriteFile(t.Context(), "file", "text/plain", []byte("first"), archive.VersionAbsent)
+	requireNoError(t, err)
+	second, err := store.WriteFile(t.Context(), "file", "text/plain", []byte("second"), first)
+	requireNoError(t, err)
+	for _, outdated := range []archive.Version{archive.VersionAbsent, first} {
+		if _, err := store.WriteFile(t.Context(), "file", "text/plain", []byte("late"), outdated); err == nil {
+			t.Errorf("a write for the version %q has succeeded, expected 412", outdated)
+		}
+	}
+	if content, version, err := store.ReadFile(t.Context(), "file"); string(content) != "second" || version != second {
+		t.Errorf("ReadFile = %q, %q, %v; expected the second write, with the version %q", content, version, err, second)
+	}
+}
+
 func TestRecordingInS3HasEveryFrameAfterKillsOfTheRecorderAndTheOwner(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
 	s3 := startSeaweedFS(t, c)
+	checkConditionalWrites(t, s3)
 	startRecorder := func() (killRecorder func()) {
 		command := c.NewCommand("record", "show", "--to=s3://"+testBucket+"/site", "--s3-endpoint="+s3.EndpointURL().String(), "--s3-region=us-east-1")
 		command.Env, command.Stderr = append(command.Environ(), "AWS_ACCESS_KEY_ID="+testAccessKey, "AWS_SECRET_ACCESS_KEY="+testSecretKey, "AWS_SESSION_TOKEN="), t.Output()

@@ -56,9 +56,12 @@ func RegisterRoutes(mux *access.Mux, window Window) {
 }
 
 func (s *service) serveListing(writer http.ResponseWriter, request *http.Request) error {
+	receivedAt := time.Now().UTC()
 	listing, err := s.listWindow(request)
 	if err == nil {
-		api.WriteDocument(writer, http.StatusOK, describeWindow(listing, 0))
+		described := describeWindow(listing, 0)
+		described.IsLive, described.Time = listing.IsLive, receivedAt
+		api.WriteDocument(writer, http.StatusOK, described)
 	}
 	return err
 }

@@ -1,0 +1,200 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/vod"
+)
+
+const (
+	nameTimeLayout = "20060102T150405Z"
+	// earlierPrefix starts a comment of the index.
+	earlierPrefix   = "#BITLARK-EARLIER:"
+	bandwidthPrefix = "#EXT-X-STREAM-INF:BANDWIDTH="
+)
+
+// archiveIndex has the recordings that index.m3u8 names. After an error it may differ from the store, and must be read again.
+type archiveIndex struct {
+	store Store
+	root  string
+	// recordings ascend by their last number. None is empty.
+	recordings []*recording
+	version    Version
+	// isModified is true if the stored index lacks one of recordings.
+	isModified bool
+	// peakBitrateBps covers the stored index, and the segments that were added to the newest recording since.
+	peakBitrateBps int64
+}
+
+func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, error) {
+	x, indexPath := &archiveIndex{store: store, root: root}, path.Join(root, playlistName)
+	content, version, err := store.ReadFile(ctx, indexPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return x, nil
+	} else if err != nil {
+		return nil, err
+	}
+	x.version = version
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	for lineIndex, line := range lines {
+		name, isEarlier := strings.CutPrefix(line, earlierPrefix)
+		if value, found := strings.CutPrefix(line, bandwidthPrefix); found {
+			x.peakBitrateBps, _ = strconv.ParseInt(value, 10, 64) // The next segment replaces a malformed value.
+		}
+		if !isEarlier && lineIndex < len(lines)-1 {
+			continue
+		}
+		switch named, err := readRecording(ctx, store, path.Join(root, path.Base(path.Dir(name)))); {
+		case err == nil:
+			x.recordings = append(x.recordings, named)
+		case !errors.Is(err, errUnusable):
+			return nil, err
+		case !isEarlier: // An earlier recording may have been moved away.
+			return nil, fmt.Errorf("delete %s to start a new recording, because it names the %w", indexPath, err)
+		}
+	}
+	return x, nil
+}
+
+// getLastEntry returns the zero Entry in an empty archive.
+func (x *archiveIndex) getLastEntry() vod.Entry {
+	if len(x.recordings) == 0 {
+		return vod.Entry{}
+	}
+	return x.recordings[len(x.recordings)-1].getLastEntry()
+}
+
+// entryPosition locates an entry. The zero value is none.
+type entryPosition struct {
+	recording *recording
+	index     int
+}
+
+func (p entryPosition) getEntry() vod.Entry {
+	if p.recording == nil {
+		return vod.Entry{}
+	}
+	return p.recording.entries[p.index]
+}
+
+func (p entryPosition) getNumber() uint64 { return getNumber(p.getEntry()) }
+
+// findNeighbors returns the last entry below number, and the first from number on.
+func (x *archiveIndex) findNeighbors(number uint64) (previous, next entryPosition) {
+	for _, r := range x.recordings {
+		index, _ := r.findIndex(number)
+		if index > 0 && getNumber(r.entries[index-1]) > previous.getNumber() {
+			previous = entryPosition{r, index - 1}
+		}
+		if index < len(r.entries) && (next.recording == nil || getNumber(r.entries[index]) < next.getNumber()) {
+			next = entryPosition{r, index}
+		}
+	}
+	return previous, next
+}
+
+// lacksSegment reports whether segment number is absent. Below the first entry and its gap, it belongs to a closed recording.
+func (x *archiveIndex) lacksSegment(number uint64) bool {
+	previous, next := x.findNeighbors(number)
+	return next.getNumber() != number && (previous.recording != nil || number >= getGapStart(next.getEntry()))
+}
+
+// isOfAnotherCluster reports whether segments reuse the numbers of the archive, as those of a cluster that was set up afresh.
+// A number keeps its date, and dates ascend with the numbers.
+func (x *archiveIndex) isOfAnotherCluster(segments []client.WindowSegment) (hasConflict bool) {
+	for _, listed := range segments {
+		_, next := x.findNeighbors(listed.Number)
+		if next.recording == nil || listed.IsGap {
+			continue
+		}
+		lead, isStored := listed.ProgramTime.Sub(next.getEntry().ProgramTime), next.getNumber() == listed.Number
+		if isStored && lead.Abs() < time.Millisecond {
+			return false
+		}
+		hasConflict = hasConflict || isStored || listed.ProgramTime.After(x.getLastEntry().ProgramTime)
+	}
+	return hasConflict
+}
+
+// closeRecordings forgets the earlier recordings that end below number.
+func (x *archiveIndex) closeRecordings(number uint64) {
+	for len(x.recordings) > 1 && getNumber(x.recordings[0].getLastEntry()) < number {
+		x.recordings = x.recordings[1:]
+	}
+}
+
+// addSegment adds listed, whose entry is entry, to the recording of its predecessor or successor, or else to a new one.
+func (x *archiveIndex) addSegment(ctx context.Context, listed client.WindowSegment, entry vod.Entry, body []byte) error {
+	tracks := media.ListTracks(body)
+	target, err := x.findRecording(ctx, entry, tracks)
+	if err != nil {
+		return err
+	}
+	if target == nil {
+		// A write of the index may have failed after that of this playlist.
+		name := fmt.Sprintf("%s-%d", listed.ProgramTime.UTC().Format(nameTimeLayout), listed.Number)
+		if target, err = readRecording(ctx, x.store, path.Join(x.root, name)); err != nil && !errors.Is(err, errUnusable) {
+			return err
+		}
+		if listed.Number > getNumber(x.getLastEntry()) {
+			x.peakBitrateBps = 0
+		}
+		target.tracks, x.recordings, x.isModified = selectSampledTracks(tracks), append(x.recordings, target), true
+	}
+	if err := target.addSegment(ctx, listed, entry, body); err != nil {
+		return err
+	}
+	x.peakBitrateBps = max(x.peakBitrateBps, int64(float64(8*len(body))/max(listed.DurationSeconds, 0.001)))
+	slices.SortFunc(x.recordings, func(a, b *recording) int {
+		return cmp.Compare(getNumber(a.getLastEntry()), getNumber(b.getLastEntry()))
+	})
+	return nil
+}
+
+// findRecording returns nil if entry needs a new recording.
+func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, tracks media.TrackList) (*recording, error) {
+	previous, next := x.findNeighbors(getNumber(entry))
+	for _, neighbor := range []*recording{previous.recording, next.recording} {
+		if neighbor == nil {
+			continue
+		}
+		if err := neighbor.readTracks(ctx); err != nil {
+			return nil, err
+		}
+		if neighbor.canAdd(entry, tracks) {
+			return neighbor, nil
+		}
+	}
+	return nil, nil
+}
+
+// commitChanges writes the playlists that have changed, and then the index if it lacks one of them.
+func (x *archiveIndex) commitChanges(ctx context.Context) (err error) {
+	content := []byte("#EXTM3U\n")
+	for index, r := range x.recordings {
+		if err := r.commitPlaylist(ctx); err != nil {
+			return err
+		}
+		prefix := earlierPrefix
+		if index == len(x.recordings)-1 {
+			prefix = fmt.Sprintf("%s%d\n", bandwidthPrefix, x.peakBitrateBps)
+		}
+		content = fmt.Appendf(content, "%s%s\n", prefix, path.Join(path.Base(r.directory), playlistName))
+	}
+	if x.isModified {
+		x.isModified = false
+		x.version, err = x.store.WriteFile(ctx, path.Join(x.root, playlistName), vod.ContentType, content, x.version)
+	}
+	return err
+}
