@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 const (
@@ -12,23 +13,27 @@ const (
 	// about utilizationPeriod. A broadcast that has started stays, so starts end before the saves become late.
 	maxUtilization    = 0.85
 	utilizationPeriod = 2 * time.Second
+	// Until maxStartRetryDelay after an overload, cautiousStartRate broadcasts start each second. The utilization then
+	// follows the load, whereas all waiting publishers at once would exceed the capacity for as long as they broadcast.
+	cautiousStartRate = 10
 	// With fewer than minOverloadStreamCount streams, a lack of CPU time has another cause, which refused starts would not remove.
 	minOverloadStreamCount = 128
-	// The retry hint of a refused start grows with the duration of the overload. A pause of under maxStartRetryDelay does not end that.
+	// The retry hint of a refused start grows with the duration of the overload.
 	minStartRetryDelay = 4 * time.Second
 	maxStartRetryDelay = 30 * time.Second
 )
 
 // overloadState decides what a server without spare time omits. Only ticks call observeTick.
 type overloadState struct {
-	refusesStartsSince atomic.Pointer[time.Time] // Nil while starts are accepted.
+	limitedSince atomic.Pointer[time.Time] // Nil while all starts are accepted.
+	// startCount is the number of starts that are accepted until the next tick, while they are limited.
+	startCount atomic.Int64
 
-	utilization float64
-	busyTime    time.Duration
-	observedAt  time.Time
-	// startedAt and overloadedAt are the first and the last tick of the latest overload.
-	startedAt, overloadedAt time.Time
-	hasSkippedTick          bool
+	utilization    float64
+	busyTime       time.Duration
+	observedAt     time.Time
+	overloadedAt   time.Time
+	hasSkippedTick bool
 }
 
 // observeTick takes eventQueue.getBusyTime, and reports whether the node must run its timers. They visit every stream,
@@ -39,22 +44,24 @@ func (o *overloadState) observeTick(now time.Time, busyTime time.Duration, lacks
 		o.utilization += weight * (float64(busyTime-o.busyTime)/float64(elapsed) - o.utilization)
 		o.busyTime, o.observedAt = busyTime, now
 	}
-	var since *time.Time
-	if (lacksCPU && streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization {
-		if now.Sub(o.overloadedAt) > maxStartRetryDelay {
-			o.startedAt = now
-		}
-		o.overloadedAt, since = now, new(o.startedAt)
+	switch {
+	case (lacksCPU && streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
+		o.overloadedAt = now
+		o.startCount.Store(0)
+		o.limitedSince.CompareAndSwap(nil, &now)
+	case now.Sub(o.overloadedAt) > maxStartRetryDelay:
+		o.limitedSince.Store(nil)
+	default:
+		o.startCount.Store(min(max(o.startCount.Load(), 0)+int64(cautiousStartRate*ownership.TickInterval/time.Second), cautiousStartRate))
 	}
-	o.refusesStartsSince.Store(since)
 	o.hasSkippedTick = lacksCPU && !o.hasSkippedTick
 	return !o.hasSkippedTick
 }
 
 // checkStart returns the refusal of a stream without holders, or nil.
 func (o *overloadState) checkStart(stream string) *api.Problem {
-	since := o.refusesStartsSince.Load()
-	if since == nil {
+	since := o.limitedSince.Load()
+	if since == nil || o.startCount.Add(-1) >= 0 {
 		return nil
 	}
 	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))

@@ -175,19 +175,24 @@ func TestFullEventQueueRefusesStartsBeforeEventsAreLate(t *testing.T) {
 	for _, step := range []struct {
 		duration, busyTime time.Duration
 		count              int
-		expected           bool
+		expected           int
 	}{
-		{100 * time.Millisecond, 50 * time.Millisecond, 100, false},
-		{time.Minute, time.Minute, 1, false},
-		{100 * time.Millisecond, 95 * time.Millisecond, 40, true},
-		{100 * time.Millisecond, 50 * time.Millisecond, 10, false},
+		{100 * time.Millisecond, 50 * time.Millisecond, 100, 1000},
+		{time.Minute, time.Minute, 1, 1000},
+		{100 * time.Millisecond, 95 * time.Millisecond, 40, 0},
+		{100 * time.Millisecond, 50 * time.Millisecond, 20, 10},
+		{100 * time.Millisecond, 50 * time.Millisecond, 300, 1000},
 	} {
 		for range step.count {
 			now, busyTime = now.Add(step.duration), busyTime+step.busyTime
 			overload.observeTick(now, busyTime, false, 0)
 		}
-		if actual := overload.checkStart(testStream) != nil; actual != step.expected {
-			t.Errorf("refusal = %t after %+v", actual, step)
+		actual := 0
+		for actual < 1000 && overload.checkStart(testStream) == nil {
+			actual++
+		}
+		if actual != step.expected {
+			t.Errorf("%d starts are accepted after %+v", actual, step)
 		}
 	}
 }
