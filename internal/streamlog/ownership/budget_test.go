@@ -219,3 +219,14 @@ func TestRepairYieldsToSavesDuringACPUShortage(t *testing.T) {
 	s.runFor(time.Second)
 	expectCount(t, "fetches after the shortage", s.fetchCount, loadedStreamCount, 20*loadedStreamCount)
 }
+
+func TestWaitingPollsEndWithTheirCause(t *testing.T) {
+	s := startLoadedServer(t, 0)
+	s.isSilent["s1"], s.isSilent["s2"], s.isSilent["s3"], s.queueDelay = true, true, true, time.Second
+	s.runFor(5 * time.Second)
+	clear(s.isSilent)
+	s.runFor(3 * time.Second)
+	s.resetCounts()
+	s.runFor(time.Second)
+	expectCount(t, "reads", s.readCount, 0, 0)
+}

@@ -26,6 +26,7 @@ type recordAccess struct {
 	recheckAt              time.Time
 	isRecheckUrgent        bool
 	readTicket, pollTicket ticket
+	scheduledAt            time.Time // The last call of scheduleRead.
 
 	swap *swapAttempt
 }
@@ -42,6 +43,7 @@ func (ra *recordAccess) requestRead() { ra.readNeeded = true }
 
 // scheduleRead requests a poll after at most delay.
 func (ra *recordAccess) scheduleRead(delay time.Duration) {
+	ra.scheduledAt = ra.stream.node.now
 	ra.recheckAt = timing.GetEarlierNonzero(ra.recheckAt, ra.stream.node.now.Add(delay))
 }
 
@@ -79,7 +81,11 @@ func (ra *recordAccess) advanceRead() {
 	if s.role != roleNone && !s.detector.isVerified() && !ra.reading {
 		ra.scheduleUrgentRead()
 	}
-	if (ra.readNeeded || ra.pollNeeded) && !ra.reading && !now.Before(ra.retryAt) && ra.admitRead() {
+	switch {
+	case (!ra.readNeeded && !ra.pollNeeded) || ra.reading || now.Before(ra.retryAt):
+	case !ra.admitRead(): // Each cause of a poll schedules it again within tailQueryInterval, unless that cause has ended.
+		ra.pollNeeded = ra.pollNeeded && now.Sub(ra.scheduledAt) <= 2*tailQueryInterval
+	default:
 		ra.readNeeded, ra.pollNeeded = false, false
 		ra.reading = true
 		ra.readStartedAt = now
