@@ -134,6 +134,25 @@ func (l *serverLoss) reportResults() {
 
 // divideCores gives each server its own cores, and the rest to the other nodes and this process. It returns the count of one server.
 func divideCores(b *testing.B, nodes []devcluster.Node) (coreCount int) {
+	cores := listAllowedCores(b)
+	if coreCount = len(cores) / 6; coreCount == 0 {
+		b.Skipf("the process has %d cores, expected at least 6", len(cores))
+	}
+	b.Cleanup(func() { pinProcess(b, os.Getpid(), cores) })
+	serverCores, otherCores := cores[:coreCount*lossServerCount], cores[coreCount*lossServerCount:]
+	pinProcess(b, os.Getpid(), otherCores)
+	for _, node := range nodes {
+		if node.Role != cluster.RoleServer {
+			pinProcess(b, node.PID, otherCores)
+			continue
+		}
+		pinProcess(b, node.PID, serverCores[:coreCount])
+		serverCores = serverCores[coreCount:]
+	}
+	return coreCount
+}
+
+func listAllowedCores(b *testing.B) []string {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(os.Getpid(), &allowed); err != nil {
 		b.Fatal(err)
@@ -144,26 +163,13 @@ func divideCores(b *testing.B, nodes []devcluster.Node) (coreCount int) {
 			cores = append(cores, strconv.Itoa(index))
 		}
 	}
-	if coreCount = len(cores) / 6; coreCount == 0 {
-		b.Skipf("the process has %d cores, expected at least 6", len(cores))
+	return cores
+}
+
+func pinProcess(b *testing.B, pid int, cores []string) {
+	if output, err := exec.Command("taskset", "-apc", strings.Join(cores, ","), strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		b.Fatalf("taskset: %v: %s", err, output)
 	}
-	pinProcess := func(pid int, cores []string) {
-		if output, err := exec.Command("taskset", "-apc", strings.Join(cores, ","), strconv.Itoa(pid)).CombinedOutput(); err != nil {
-			b.Fatalf("taskset: %v: %s", err, output)
-		}
-	}
-	b.Cleanup(func() { pinProcess(os.Getpid(), cores) })
-	serverCores, otherCores := cores[:coreCount*lossServerCount], cores[coreCount*lossServerCount:]
-	pinProcess(os.Getpid(), otherCores)
-	for _, node := range nodes {
-		if node.Role != cluster.RoleServer {
-			pinProcess(node.PID, otherCores)
-			continue
-		}
-		pinProcess(node.PID, serverCores[:coreCount])
-		serverCores = serverCores[coreCount:]
-	}
-	return coreCount
 }
 
 func (l *serverLoss) publishStream(ctx context.Context, stream, key string, server devcluster.Node) {
