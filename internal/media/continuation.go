@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"bitlark.example/bitlark/internal/media/elementary"
 )
 
 // continuation is a later PES packet of a frame whose first slice has not started. Its payload is at offset in track.head.
@@ -22,14 +24,14 @@ func (t *track) addNextHead(payload []byte) bool {
 	if len(data) <= len(startCode) {
 		return false
 	}
-	if _, _, isTimed := parseTimestamps(t.nextHead); !isTimed || !bytes.Contains(data[:len(startCode)+1], []byte(startCode)) {
+	if _, _, isTimed := parseTimestamps(t.nextHead); !isTimed || !elementary.HasStartCode(data) {
 		t.continueHead()
 		return true
 	}
 	t.scanner.finishUnit(t.head)
-	hasRecoveryPoint := t.scanner.hasRecoveryPoint
+	kept := frameScan{hasRecoveryPoint: t.scanner.hasRecoveryPoint, hasEarlierStart: t.scanner.insertionOffset > 0}
 	t.startHead()
-	t.head, t.nextHead, t.scanner.hasRecoveryPoint = append(t.head, t.nextHead...), nil, hasRecoveryPoint
+	t.head, t.nextHead, t.scanner.frameScan = append(t.head, t.nextHead...), nil, kept
 	return true
 }
 

@@ -3,7 +3,6 @@ package media
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,8 +45,8 @@ type pesTrack struct {
 
 	// The fields below describe the current PES packet. isInPacket is false while the track waits for the start of one.
 	isInPacket bool
-	// data has the bytes that the parser has not had. It starts with the header, unless hasPassedHeader.
-	data                []byte
+	// head has the bytes up to the transport packet that completes the header.
+	head                []byte
 	hasPassedHeader     bool
 	hasRandomAccessFlag bool
 	// totalBytes is 0 if the packet ends only where the next begins.
@@ -225,22 +224,20 @@ func (d *Demuxer) addTrackPacket(source *pesTrack, next packet) error {
 	}
 	if next.isUnitStart() {
 		source.isInPacket, source.hasPassedHeader, source.hasRandomAccessFlag = true, false, next.hasRandomAccessFlag()
-		source.data, source.receivedBytes, source.totalBytes = source.data[:0], 0, 0
+		source.head, source.receivedBytes, source.totalBytes = source.head[:0], 0, 0
 	} else if !source.isInPacket {
 		return nil
 	}
-	source.data, source.receivedBytes = append(source.data, payload...), source.receivedBytes+len(payload)
-	source.endsWithStuffing, source.otherTicks = next.hasStuffing(), 0
-	return d.parseData(source)
+	source.receivedBytes, source.endsWithStuffing, source.otherTicks = source.receivedBytes+len(payload), next.hasStuffing(), 0
+	if source.hasPassedHeader {
+		return d.passData(source, elementary.Payload{Data: payload, IsUntimed: true})
+	}
+	source.head = append(source.head, payload...)
+	return d.parseHead(source)
 }
 
-// parseData passes the bytes after the PES header to the parser as they arrive. The PES length does not end them, because
-// multiplexers let that of large video overflow.
-func (d *Demuxer) parseData(source *pesTrack) error {
-	if source.hasPassedHeader {
-		return d.passData(source, elementary.Payload{IsUntimed: true})
-	}
-	head := source.data
+func (d *Demuxer) parseHead(source *pesTrack) error {
+	head := source.head
 	switch {
 	case len(head) < pesLengthEnd:
 		return nil
@@ -252,13 +249,11 @@ func (d *Demuxer) parseData(source *pesTrack) error {
 	case len(head) < pesFixedHeaderSize || len(head) < pesFixedHeaderSize+int(head[8]):
 		return nil
 	}
-	if length := int(binary.BigEndian.Uint16(head[pesLengthEnd-2:])); length > 0 {
-		source.totalBytes = pesLengthEnd + length
-	}
 	pts, dts, hasTimestamps := parseTimestamps(head)
-	source.data, source.hasPassedHeader, d.skippedBytes = head[:copy(head, head[pesFixedHeaderSize+int(head[8]):])], true, 0
+	data := head[pesFixedHeaderSize+int(head[8]):]
+	source.totalBytes, source.hasPassedHeader, d.skippedBytes = readTotalBytes(head), true, 0
 	if !hasTimestamps {
-		return d.passData(source, elementary.Payload{IsUntimed: true})
+		return d.passData(source, elementary.Payload{Data: data, IsUntimed: true})
 	}
 	intervalTicks := subtractTimestamps(dts, source.position)
 	source.position += intervalTicks
@@ -272,14 +267,14 @@ func (d *Demuxer) parseData(source *pesTrack) error {
 		}
 	}
 	return d.passData(source, elementary.Payload{
-		HasKeyframeFlag: source.hasRandomAccessFlag,
-		DTS:             convertTicks(source.position, ClockRate), PTS: convertTicks(source.position+subtractTimestamps(pts, dts), ClockRate),
+		Data: data, HasKeyframeFlag: source.hasRandomAccessFlag,
+		DTS: convertTicks(source.position, ClockRate), PTS: convertTicks(source.position+subtractTimestamps(pts, dts), ClockRate),
 	})
 }
 
-// passData omits the stuffing bytes with which some multiplexers fill the last transport packet after the PES length.
+// passData takes the bytes after the PES header as they arrive. The PES length does not end them, because multiplexers
+// let that of large video overflow. It omits the stuffing bytes with which some fill the last transport packet.
 func (d *Demuxer) passData(source *pesTrack, payload elementary.Payload) error {
-	payload.Data, source.data = source.data, source.data[:0]
 	if end := len(payload.Data) + source.totalBytes - source.receivedBytes; source.totalBytes > 0 && end >= 0 && end < len(payload.Data) &&
 		bytes.Count(payload.Data[end:], []byte{0xFF}) == len(payload.Data)-end {
 		payload.Data = payload.Data[:end]

@@ -43,7 +43,7 @@ func (n *frameNumbers) skipsNumber(source *track) bool {
 	if n.previous = new(number); unit[0]&0x60 == 0 {
 		*n.previous = (number - 1) & mask
 	}
-	if len(source.continuations) > 0 { // The last of them can have the start of the next picture.
+	if len(source.continuations) > 0 || source.scanner.hasEarlierStart { // Its last PES packet can have the start of the next picture.
 		n.previous = nil
 	}
 	return previous != nil && h264.NALUType(unit[0]&0x1F) != h264.NALUTypeIDR && (number-*previous)&mask > 1

@@ -45,6 +45,8 @@ type frameScan struct {
 	frameSets        [][]byte // Without start codes.
 	setCount         int
 	hasRecoveryPoint bool
+	// hasEarlierStart is true if the previous PES packet has units of this frame.
+	hasEarlierStart bool
 }
 
 // scanFrame continues the search in head, the start of a PES packet. Its payload may begin with

@@ -14,7 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/ingress/ingresstest"
 )
 
-// The caller answers each acknowledgement for 6 s, and none during silence. It then shuts down.
+// The caller answers each acknowledgement for 6 s, and none during silence, in which its own packets still arrive. It then shuts down.
 func TestShutdownIsACleanStopOnlyIfTheCallerIsReached(t *testing.T) {
 	for silence, expected := range map[time.Duration]error{0: nil, time.Second: nil, 5 * time.Second: io.ErrUnexpectedEOF} {
 		synctest.Test(t, func(t *testing.T) {
@@ -26,6 +26,7 @@ func TestShutdownIsACleanStopOnlyIfTheCallerIsReached(t *testing.T) {
 				return append(encoded[:], 0, 0, 0, 0)
 			}
 			c.peer = newPeer(1, func(datagram []byte) {
+				c.inbox.addDatagram(encodeControl(packet.CTRLTYPE_KEEPALIVE, 0))
 				if packet.CtrlType(datagram[1]) == packet.CTRLTYPE_ACK && time.Since(startedAt) < 6*time.Second {
 					c.inbox.addDatagram(encodeControl(packet.CTRLTYPE_ACKACK, binary.BigEndian.Uint32(datagram[4:])))
 				}

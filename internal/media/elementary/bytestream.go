@@ -11,6 +11,7 @@ const (
 	MaxFrameBytes = 8 << 20
 	// entryBytes is charged for each NAL unit and timestamp that it holds.
 	entryBytes = 96
+	scanBytes  = 16 << 10
 	// DefaultFrameDuration is assumed for a picture whose duration no timestamp shows.
 	DefaultFrameDuration = 40 * time.Millisecond
 )
@@ -60,6 +61,14 @@ func (p *byteStreamParser) ParsePayload(payload Payload, sink Sink) error {
 	if len(p.buffer)+entryBytes*(len(p.unitOffsets)+len(p.timestamps)) > MaxFrameBytes {
 		return fmt.Errorf("video has over %d bytes between two pictures with timestamps", MaxFrameBytes)
 	}
+	// Only a picture with a timestamp completes earlier ones, and a search in many small payloads is slow.
+	if len(p.timestamps) == 0 && len(p.buffer)-p.scanOffset < scanBytes {
+		return nil
+	}
+	return p.scanUnits(sink)
+}
+
+func (p *byteStreamParser) scanUnits(sink Sink) error {
 	for {
 		index := bytes.Index(p.buffer[p.scanOffset:], []byte(startCode))
 		if index < 0 {
@@ -172,9 +181,12 @@ func (p *byteStreamParser) measureFrameDuration(index int) {
 func (p *byteStreamParser) EndInput(isComplete bool, sink Sink) error {
 	defer p.resetBuffer()
 	if isComplete {
-		if err := p.ParsePayload(Payload{Data: make([]byte, unitPrefixSize), IsUntimed: true}, sink); err != nil { // It completes a short last unit.
-			return err
-		}
+		p.buffer = append(p.buffer, make([]byte, unitPrefixSize)...) // That completes a short last unit.
+	}
+	if err := p.scanUnits(sink); err != nil {
+		return err
+	}
+	if isComplete {
 		p.pictures = append(p.pictures, accessUnit{Payload: Payload{IsUntimed: true}, firstUnit: len(p.unitOffsets)})
 	}
 	return p.writePictures(len(p.buffer), sink)

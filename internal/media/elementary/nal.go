@@ -44,7 +44,7 @@ func NewNALParser(isHEVC bool) *NALParser {
 
 // SetConfiguration takes an AVCDecoderConfigurationRecord or HEVCDecoderConfigurationRecord (ISO/IEC 14496-15), or units with start codes.
 func (p *NALParser) SetConfiguration(record []byte) error {
-	if len(record) == 0 || hasStartCode(record) {
+	if len(record) == 0 || HasStartCode(record) {
 		return p.addConfiguration(appendByteStream(nil, record))
 	}
 	input := cryptobyte.String(record)
@@ -193,14 +193,15 @@ func (p *NALParser) updateFormat(slice []byte) error {
 	return nil
 }
 
-func hasStartCode(data []byte) bool {
+// HasStartCode reports whether data begins with a start code of three or four bytes.
+func HasStartCode(data []byte) bool {
 	return bytes.HasPrefix(bytes.TrimPrefix(data, []byte{0}), []byte(startCode)) || bytes.HasPrefix(data, []byte(startCode))
 }
 
 // splitUnits sets p.units, and reports whether data is well formed. A start code of three bytes can also begin a
 // length, so the previous payload decides in that case.
 func (p *NALParser) splitUnits(data []byte) bool {
-	canHaveStartCodes := hasStartCode(data) && (!p.usesLengths || data[2] == 0)
+	canHaveStartCodes := HasStartCode(data) && (!p.usesLengths || data[2] == 0)
 	if (!canHaveStartCodes || !p.usesStartCodes) && p.splitByLengths(data) {
 		p.usesLengths, p.usesStartCodes = true, false
 	} else if canHaveStartCodes {
@@ -226,7 +227,7 @@ func (p *NALParser) splitByLengths(data []byte) bool {
 		}
 		unit := data[lengthSize:][:size]
 		// Some encoders put one length before all units of a picture, with start codes between them.
-		if data = data[lengthSize:][size:]; size > 0 && (hasStartCode(unit) || classifyUnit(unit, p.IsHEVC) <= roleDelimiter) {
+		if data = data[lengthSize:][size:]; size > 0 && (HasStartCode(unit) || classifyUnit(unit, p.IsHEVC) <= roleDelimiter) {
 			p.units = appendByteStream(p.units, unit)
 		} else {
 			p.units = appendUnit(p.units, unit)
