@@ -27,4 +27,13 @@ Held files have their own limits, 256 MiB and 128 MiB for unverified keys, so th
 
 **Changed test.** `TestFirstFilesAreRefusedWhileEtcdAnswersNoCall` asserted the loss. Its successor asserts the same 503 and the save, and another test the loss after 2 minutes.
 
-**Cost.** After an outage, viewers get the backlog before the live edge. A longer outage still loses the oldest files, as [any finite memory must](remaining-ffmpeg-losses.md#limit-an-etcd-that-does-not-answer).
+**Measured** with ffmpeg, a directory node and 28 fMP4 files that began in an outage of 45 s. With a killed etcd, 0.7.0 saved 13 files, and this release 28. With a paused one and two variants, it was 13 and 28 of each. One run each.
+
+**Cost.** After an outage, viewers get the backlog before the live edge. The rate limit made that take 11 s for one variant, and 27 s for two with measured bitrates. A longer outage still loses the oldest files, as [any finite memory must](remaining-ffmpeg-losses.md#limit-an-etcd-that-does-not-answer).
+
+## Still open
+
+Neither was attempted in code.
+
+- **Sections with wrong keys displace that of an unsigned key.** Only a copy of all key digests at every node can tell the two apart. A filter would need about 32 bits for each key, because a client can probe it for false matches.
+- **A file that arrives over 2 s after its successor is lost.** The fault model called that a limit, but 2 s is a choice, so it is a known issue again. A longer wait would stop the stream for as long after each file that is really lost.

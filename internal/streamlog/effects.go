@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	metadataTimeout = 3 * time.Second
 	// repairGrantTimeout is below the silence after which the requester asks another source.
 	repairGrantTimeout = 2300 * time.Millisecond
 	// maxStoredSends bounds the segments that wait to be read from disk and sent. It exceeds the egress queue of
@@ -118,7 +117,7 @@ func (e effects) DeleteEntry(key segmentlog.Key) { e.service.options.Log.DeleteE
 func (e effects) ReadRecord(stream string) {
 	s := e.service
 	s.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
+		ctx, cancel := context.WithTimeout(s.lifetime, getMetadataTimeout(s.options.Metadata, metadataTimeout))
 		defer cancel()
 		record, err := s.options.Metadata.GetStream(ctx, stream)
 		s.metrics.countMetadataCall("read", err)
@@ -129,7 +128,7 @@ func (e effects) ReadRecord(stream string) {
 func (e effects) SwapRecord(record metadata.StreamRecord, options metadata.SwapOptions) {
 	s := e.service
 	s.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.lifetime, metadataTimeout)
+		ctx, cancel := context.WithTimeout(s.lifetime, getMetadataTimeout(s.options.Metadata, minSwapTimeout))
 		defer cancel()
 		current, swapped, err := s.options.Metadata.SwapStream(ctx, record, options)
 		s.metrics.countMetadataCall("swap", err)

@@ -18,15 +18,15 @@ const HLSTestStream = testStream
 // HLSTestCluster has four servers in virtual time.
 type HLSTestCluster struct {
 	*testCluster
-	// OwnerSwapDelay is the time.Duration of each swap of a stream's record.
-	OwnerSwapDelay *atomic.Int64
+	// OwnerSwapDelay is the time.Duration of each swap of a stream's record, and OwnerReadDelay that of each read.
+	OwnerSwapDelay, OwnerReadDelay *atomic.Int64
 }
 
 func RunWithHLSTestCluster(t *testing.T, verifyKey func(key string) error, test func(*testing.T, HLSTestCluster)) {
 	runInBubble(t, func(t *testing.T) {
-		c, swapDelay := startCluster(t, 1, 4), new(atomic.Int64)
+		c, swapDelay, readDelay := startCluster(t, 1, 4), new(atomic.Int64), new(atomic.Int64)
 		c.changeOptions = func(options *Options) {
-			options.Metadata, options.MaxBitrateBps = keyedMetadata{options.Metadata, verifyKey, swapDelay}, 1e7
+			options.Metadata, options.MaxBitrateBps = keyedMetadata{options.Metadata, verifyKey, swapDelay, readDelay}, 1e7
 			options.MaxSegmentBytes = 1 << 20
 		}
 		for index, server := range slices.Clone(c.servers) {
@@ -34,7 +34,7 @@ func RunWithHLSTestCluster(t *testing.T, verifyKey func(key string) error, test 
 			c.startServer(index, server.disk.SimulateRestart())
 		}
 		time.Sleep(time.Second)
-		test(t, HLSTestCluster{c, swapDelay})
+		test(t, HLSTestCluster{c, swapDelay, readDelay})
 	})
 }
 
@@ -42,6 +42,7 @@ type keyedMetadata struct {
 	Metadata
 	verifyKey func(key string) error
 	swapDelay *atomic.Int64
+	readDelay *atomic.Int64
 }
 
 func (m keyedMetadata) SwapStream(ctx context.Context, record metadata.StreamRecord, options metadata.SwapOptions) (metadata.StreamRecord, bool, error) {
@@ -50,6 +51,15 @@ func (m keyedMetadata) SwapStream(ctx context.Context, record metadata.StreamRec
 	}
 	return m.Metadata.SwapStream(ctx, record, options)
 }
+
+func (m keyedMetadata) GetStream(ctx context.Context, stream string) (metadata.StreamRecord, error) {
+	if delay := m.GetCallLatency(); delay > 0 && !timing.SleepFor(ctx, delay) {
+		return metadata.StreamRecord{}, ctx.Err()
+	}
+	return m.Metadata.GetStream(ctx, stream)
+}
+
+func (m keyedMetadata) GetCallLatency() time.Duration { return time.Duration(m.readDelay.Load()) }
 
 func (m keyedMetadata) VerifyKey(_ context.Context, _, key string) error { return m.verifyKey(key) }
 func (m keyedMetadata) IsKeyCurrent(_, key string, _ int64) bool         { return m.verifyKey(key) == nil }

@@ -214,7 +214,17 @@ func TestRunKeepsItsFilesIfTheSwapsOfItsOwnerAreSlow(t *testing.T) {
 		})
 	}
 	runWithSwapDelay(time.Second)(t)
-	knownissue.ExpectFailure(t, runWithSwapDelay(3500*time.Millisecond))
+	runWithSwapDelay(3500 * time.Millisecond)(t)
+}
+
+func TestRunKeepsItsFilesIfEveryCallToEtcdIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{3500 * time.Millisecond, 6 * time.Second} {
+		runUploads(t, savedTwoRuns, func(c *hlsCluster) {
+			c.OwnerSwapDelay.Store(int64(delay))
+			c.OwnerReadDelay.Store(int64(delay))
+			c.putTwoRuns(delay)
+		})(t)
+	}
 }
 
 // The server has the memory for the one waiting file.
@@ -502,6 +512,14 @@ func TestSuccessorOfALostFileIsAcknowledgedInTimeWithItsSave(t *testing.T) {
 			t.Errorf("the successor was acknowledged after %v, expected at most %v", saveTime, maxSaveTime)
 		}
 	})
+}
+
+func TestFileThatArrivesSecondsAfterItsSuccessorIsSaved(t *testing.T) {
+	knownissue.ExpectFailure(t, runUploads(t, "Aa0 Aa1 Aa2", func(c *hlsCluster) {
+		c.putFiles(0, "A a0")
+		c.putLater(7*time.Second, 1, "a1")
+		c.putLater(2*time.Second, 2, "a2")
+	}))
 }
 
 // Until it arrives, no server can tell the file from a lost one.

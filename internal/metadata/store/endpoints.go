@@ -72,6 +72,9 @@ func newEndpointSet(options Options) (*endpointSet, error) {
 	return set, nil
 }
 
+// GetCallLatency returns the recent mean time of a successful attempt.
+func (c *endpointSet) GetCallLatency() time.Duration { return c.hedgeDelay.GetDelay(0) / 2 }
+
 func (c *endpointSet) Close() {
 	for _, client := range c.clients {
 		client.Close()
