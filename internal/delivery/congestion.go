@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timeouts"
 )
@@ -24,6 +26,21 @@ const (
 	maxEvacuationHint = timeouts.FreshnessBound
 )
 
+// The budget for the redirects of admitted viewers whose replicas are stale.
+const (
+	// minEvacuationTime is the least time in which all viewers of a server leave. getReleaseAge spreads them over as much.
+	minEvacuationTime = timeouts.MaxProofAge - timeouts.MinEvacuationAge
+	// One in releaseBurstDivisor viewers, and at least minReleaseBurst, may leave at one instant.
+	releaseBurstDivisor = 8
+	minReleaseBurst     = 100
+)
+
+// updateReleaseBudget scales the budget to the server's viewerCount.
+func (s *Service) updateReleaseBudget(viewerCount int) {
+	s.releaseBudget.SetLimit(rate.Limit(float64(max(viewerCount, minReleaseBurst)) / minEvacuationTime.Seconds()))
+	s.releaseBudget.SetBurst(max(viewerCount/releaseBurstDivisor, minReleaseBurst))
+}
+
 // hasNetworkQueue reports whether the messages of most peers wait in a queue.
 func (s *Service) hasNetworkQueue() bool { return s.options.GetQueueDelay() >= minQueueDelay }
 
@@ -32,12 +49,15 @@ func (s *Service) isNetworkCongested() bool { return s.options.GetQueueDelay() >
 
 // refuseUnderCongestion returns a refusal for the viewer of a stale replica, or nil if that may be redirected. Behind a
 // queue, proofs are late for a reason that other servers probably share, and the handshake of a redirect would prolong it.
+// A queue shows too late if all viewers are due at once, as when a partition is detected late, or a popular stream has no proof.
 func (s *Session) refuseUnderCongestion() error {
 	switch {
 	case s.service.isNetworkCongested():
 		return s.newGeneralRefusal(maxCongestionHint)
 	case s.service.hasNetworkQueue() && s.canPostponeEvacuation():
 		return s.newGeneralRefusal(maxEvacuationHint)
+	case s.hasSlot && !s.Policy.KeepsToken && !s.service.options.IsSaturated() && !s.service.releaseBudget.Allow():
+		return s.newGeneralRefusal(maxCongestionHint)
 	}
 	return nil
 }

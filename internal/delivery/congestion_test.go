@@ -181,3 +181,25 @@ func TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleReplicaRedirectsOnlyABudgetOfViewersAtOnce(t *testing.T) {
+	const viewerCount = 4 * minReleaseBurst
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 10*viewerCount*testBitrateBps, viewerCount)
+		links := f.joinViewers("a", viewerCount)
+		f.servers["a"].isPartitioned.Store(true)
+		f.setRouteTarget("b")
+		time.Sleep(timeouts.MaxProofAge)
+		releaseViewers := func() (redirectCount int) {
+			count := len(links)
+			links = slices.DeleteFunc(links, func(link string) bool { return !isGeneralRefusal(f.sendRequest(http.MethodGet, link)) })
+			return count - len(links)
+		}
+		for round := 0; len(links) > 0; round++ {
+			if actual := releaseViewers(); actual != minReleaseBurst {
+				t.Fatalf("%d viewers left in round %d, expected %d", actual, round, minReleaseBurst)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

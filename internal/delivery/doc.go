@@ -99,6 +99,9 @@
 //
 // From minCongestionDelay, a stale replica causes no redirect and no lookup, and lost bodies are not announced.
 //
+// With or without a queue, stale replicas send away at most an eighth of a server's viewers at once, and all of them within
+// minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints.
+//
 // # Parts
 //
 // With parts=1 (docs/reference/parts.md), only the direct successor of after is streamed, and only on a link that is

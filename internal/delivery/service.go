@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/token"
@@ -95,6 +96,8 @@ type Service struct {
 	arbiter      arbiter
 	// refusedHandshakeCount is admission.CPUSample.RefusedHandshakeCount.
 	refusedHandshakeCount atomic.Uint64
+	// releaseBudget limits the redirects of admitted viewers whose replicas are stale.
+	releaseBudget *rate.Limiter
 	// wasPartitioned belongs to updatePartition.
 	wasPartitioned bool
 	metrics        *metrics
@@ -108,10 +111,11 @@ func New(options Options) *Service {
 		options.GetQueueDelay = options.Hub.GetQueueDelay
 	}
 	service := &Service{
-		options:      options,
-		moveSteps:    make(chan func(context.Context), 2*maxMovesPerRound),
-		noStoreValue: []string{"no-store"},
-		serverValue:  []string{string(options.Self.ID)},
+		options:       options,
+		moveSteps:     make(chan func(context.Context), 2*maxMovesPerRound),
+		releaseBudget: rate.NewLimiter(minReleaseBurst, minReleaseBurst),
+		noStoreValue:  []string{"no-store"},
+		serverValue:   []string{string(options.Self.ID)},
 	}
 	service.slots = &slotTable{
 		options: &service.options, sampledAt: time.Now(), budget: admission.NewBudget(options.Self.CapacityBps),
@@ -140,6 +144,7 @@ func (s *Service) Run(ctx context.Context) error {
 		for round := uint64(0); timing.WaitForTick(ctx, maintenanceInterval); round++ {
 			s.maintainSlots(time.Now(), round)
 			s.updatePartition()
+			s.updateReleaseBudget(s.GetLoad().ViewerCount)
 		}
 		return nil
 	})

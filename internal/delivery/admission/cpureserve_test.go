@@ -47,7 +47,7 @@ func TestRefusalsOnOpenConnectionsDoNotOpenTheReserve(t *testing.T) {
 	sample, now := CPUSample{ProcessorCount: 1}, time.Unix(0, 0)
 	for round := range 30 {
 		for range 75 {
-			budget.AdmitViewer(placement.ViewerDisplaced, math.MaxInt64)
+			budget.AdmitViewer(placement.ViewerNew, math.MaxInt64)
 		}
 		sample.UsedTime += interval * 95 / 100
 		now = now.Add(interval)
