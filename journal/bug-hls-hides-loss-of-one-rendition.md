@@ -21,6 +21,7 @@ A listed segment got 410 if a restart had abandoned its number in the rendition 
 A blocking reload may also name a number that only a leading rendition has, and a redirect carries a raised `PART-TARGET`.
 
 **Cost.** Healthy renditions get a tag too, as they already did whenever the lossy one was first. Two optional fields are stored, and earlier data reads as zero.
-If a new broadcast lacks a rendition whose count was ahead, that playlist starts afresh.
+In two runs of the independent check of recorded requests, with frequent losses, 1.3% and 0.2% of the listed entries had another sequence number than a variant's. No rule can avoid that:
+the other variants may have listed the number before the loss is known. If a new broadcast lacks a rendition whose count was ahead, that playlist starts afresh.
 
 **Tests.** `TestLossOfOneRenditionGetsADiscontinuityTagInAll`, and `renditionmarkers_test.go` in `internal/playback/hls`.

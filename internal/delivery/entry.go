@@ -40,15 +40,13 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
 	defer cancel()
-	source, err := options.Hub.AcquireRendition(ctx, s.Stream, s.Rendition)
-	if errors.Is(err, cluster.ErrStreamUnknown) {
+	source, err := s.acquireReplica(ctx)
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && problem.Type == api.ProblemRenditionUnknown {
+		return err
+	} else if errors.Is(err, cluster.ErrStreamUnknown) {
 		return s.newOfflineProblem()
 	} else if err != nil {
 		return causeStale
-	}
-	if err = s.checkRenditionKnown(source.GetSnapshot()); err != nil {
-		source.ReleaseReference()
-		return err
 	}
 	if err = service.slots.insertSlot(s, source); err == nil {
 		service.metrics.countAdmission(s)

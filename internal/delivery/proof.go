@@ -20,7 +20,7 @@ type provenSnapshot struct {
 }
 
 // WaitUntilCurrent returns a snapshot with a recent freshness proof, which has a segment unless its
-// broadcast has ended. The proof of an end is younger than the request. It returns within
+// broadcast has ended or is starting. The proof of an end is younger than the request. It returns within
 // timeouts.HeaderDeadline of the request. After an error the viewer must go elsewhere; a refusal keeps its slot.
 func (s *Session) WaitUntilCurrent(ctx context.Context) (*replica.Snapshot, error) {
 	for {
@@ -60,7 +60,7 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
 		}
 		changed := s.checkNewestSegment(proven, isFirstBody)
-		if now.Before(proven.expiresAt) && (len(proven.Segments) > 0 || proven.Ended) {
+		if now.Before(proven.expiresAt) && (len(proven.Segments) > 0 || proven.Ended || proven.IsStarting) {
 			if changed == nil {
 				var err error
 				proven.Snapshot, err = s.selectRendition(ctx, proven.Snapshot)
@@ -122,7 +122,7 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 			return changed
 		}
 	}
-	if newest := proven.GetNewest(); newest == nil || newest.Number < s.requiredNumber {
+	if newest := proven.GetNewest(); s.requiredNumber > proven.ExpiredNumber && (newest == nil || newest.Number < s.requiredNumber) {
 		return proven.Changed
 	}
 	return nil

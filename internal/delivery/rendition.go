@@ -35,15 +35,30 @@ func (s *Session) GetReplicaKey() cluster.ReplicaKey { return s.audience.key }
 
 func (s *Session) getSelector() string { return cmp.Or(s.servedRendition, s.Rendition) }
 
-// checkRenditionKnown refuses a join with a name that the broadcast lacks. A viewer with a token may come from another broadcast.
-func (s *Session) checkRenditionKnown(snapshot *replica.Snapshot) error {
-	if s.Rendition == "" || s.Token != "" || s.isReservation || snapshot.Ended {
-		return nil
+// acquireReplica returns a reference to the replica of the requested rendition. It refuses a join with a name that the broadcast
+// lacks, once a proof from after the request confirms that. A viewer with a token may come from another broadcast.
+func (s *Session) acquireReplica(ctx context.Context) (*replica.Replica, error) {
+	hub := s.service.options.Hub
+	source, err := hub.AcquireRendition(ctx, s.Stream, s.Rendition)
+	if err != nil || s.Rendition == "" || s.Token != "" || s.isReservation || declaresRendition(source.GetSnapshot(), s.Rendition) {
+		return source, err
 	}
-	if _, found := snapshot.Location.Renditions.FindIndex(s.Rendition); found {
-		return nil
+	defer source.ReleaseReference()
+	for {
+		switch snapshot, changed := source.GetProvenSnapshot(s.receivedAt); {
+		case declaresRendition(snapshot, s.Rendition), snapshot.Ended && changed == nil:
+			return hub.AcquireRendition(ctx, s.Stream, s.Rendition)
+		case changed == nil:
+			return nil, api.NewUnknownRenditionProblem(http.StatusNotFound, s.Rendition, snapshot.Location.Renditions)
+		case s.waitForChange(ctx, changed, s.getReplicaDeadline()) != nil:
+			return nil, causeStale
+		}
 	}
-	return api.NewUnknownRenditionProblem(http.StatusNotFound, s.Rendition, snapshot.Location.Renditions)
+}
+
+func declaresRendition(snapshot *replica.Snapshot, name string) bool {
+	_, found := snapshot.Location.Renditions.FindIndex(name)
+	return found
 }
 
 // followBroadcast moves the slot after the request has found that a new broadcast has other renditions.

@@ -14,6 +14,53 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
+func TestRenditionWithoutASegmentOfTheBroadcastHoldsItsViewers(t *testing.T) {
+	for _, hasEarlierBroadcast := range []bool{false, true} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			l, number := f.startUnevenLadder("high", "low"), uint64(1)
+			if hasEarlierBroadcast {
+				l.saveContent("high", "low")
+				f.expectSegment(replaceServer(ladderJoinURL, "c"), 1, "")
+				l.endLadderBroadcast()
+				time.Sleep(time.Second)
+				l.beginBroadcast("high", "low")
+				number++
+			}
+			l.saveContent("low")
+			var links []string
+			for _, server := range []string{"a", "c"} {
+				join := replaceServer(ladderJoinURL, server)
+				for _, url := range []string{setRendition(f.expectSegment(join+"?rendition=low", number, "").next, "high"), join} {
+					if result := f.expectStatus(url, http.StatusNoContent); result.elapsed < timeouts.HoldTime {
+						t.Errorf("GET %s took %v, expected a hold of %v", url, result.elapsed, timeouts.HoldTime)
+					} else if url == join {
+						links = append(links, result.next)
+					}
+				}
+				time.Sleep(time.Millisecond)
+			}
+			l.saveContent("high")
+			f.expectSegment(links[len(links)-1], number, "")
+		})
+	}
+}
+
+func TestUnknownRenditionNeedsAProofFromAfterTheRequest(t *testing.T) {
+	runScenario(t, func(_ *testing.T, f *fixture) {
+		l, join := f.startUnevenLadder("high"), replaceServer(ladderJoinURL, "c")
+		l.saveContent("high")
+		l.changeState(func() { l.isDirectoryOutdated = true })
+		l.beginBroadcast("high", "low")
+		l.saveContent("high", "low")
+		f.expectSegment(join+"?rendition=low", 2, "")
+		f.expectStatus(join+"?rendition=absent", http.StatusNotFound)
+
+		f.servers["a"].isPartitioned.Store(true)
+		time.Sleep(time.Millisecond)
+		f.expectStatus(formatJoinURL("a")+"?rendition=absent", http.StatusServiceUnavailable)
+	})
+}
+
 func TestViewerGetsARenditionThatTheDirectoryLacks(t *testing.T) {
 	for _, isDirectoryDown := range []bool{false, true} {
 		runScenario(t, func(_ *testing.T, f *fixture) {
