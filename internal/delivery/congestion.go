@@ -79,7 +79,8 @@ func (s *Session) newGeneralRefusal(maxHint time.Duration) *api.Problem {
 // computeHoldReduction returns the part of the viewer's silence timeout that a queue in the network has used: the time since
 // the previous response, which ended at idleSince. After the whole hold, every viewer without a segment would dial its standbys.
 func (s *Session) computeHoldReduction(idleSince time.Time) time.Duration {
-	if !s.service.hasNetworkQueue() || s.Policy.KeepsToken || s.otherRequestCount > 0 || idleSince.IsZero() || s.service.options.IsSaturated() {
+	followsResponse := !s.Policy.KeepsToken && s.otherRequestCount == 0 && !idleSince.IsZero()
+	if !followsResponse || !s.service.hasNetworkQueue() || s.service.options.IsSaturated() {
 		return 0
 	}
 	return min(max(s.receivedAt.Sub(idleSince), 0), timeouts.HoldTime-timeouts.ProofInterval)

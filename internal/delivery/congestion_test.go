@@ -203,3 +203,15 @@ func TestStaleReplicaRedirectsOnlyABudgetOfViewersAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestResumeAtTheTargetOfAMoveIsNotSentBack(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link, _ := f.startMoveToB()
+		f.setRouteTarget("c")
+		f.servers["b"].isPartitioned.Store(true)
+		time.Sleep(timeouts.MaxProofAge)
+		if result := f.sendRequest(http.MethodGet, replaceServer(link, "b")); getRedirectHost(result) != "c" {
+			t.Errorf("response = %d to %q, expected a redirect to c", result.Code, result.next)
+		}
+	})
+}

@@ -85,7 +85,8 @@ func (s *Session) completeMove() error {
 // returnMovedViewer returns a *Redirect to the source of the viewer's planned move, or nil if this server has answered the viewer
 // since. The source still has the slot, whereas a partition may have begun here after the reservation, and other servers may be full.
 func (s *Session) returnMovedViewer() error {
-	if s.slot == nil || s.FollowsStale || s.Hops >= api.MaxHops {
+	// With the source's own token, the viewer has not been sent here, and resumes because the source has failed.
+	if s.slot == nil || s.claims.Server != s.service.options.Self.ID || s.FollowsStale || s.Hops >= api.MaxHops {
 		return nil
 	}
 	var source cluster.NodeID
