@@ -26,7 +26,7 @@ func (a *Admin) ListStreamsByViewers(ctx context.Context, after string, limit in
 }
 
 // GetUsage returns all streams of the minute that contains instant, which must be within the last day. It sends one request
-// for each 1,000. If the result is Incomplete, a later call may give higher figures.
+// for each 1,000. If the result is Incomplete, its figures may be too low. No later call restores the share of LostServers.
 func (a *Admin) GetUsage(ctx context.Context, instant time.Time) (MinuteUsage, error) {
 	total := MinuteUsage{Streams: []api.StreamUsage{}}
 	for query := (url.Values{api.QueryMinute: {instant.UTC().Format(time.RFC3339)}}); ; {
@@ -36,6 +36,7 @@ func (a *Admin) GetUsage(ctx context.Context, instant time.Time) (MinuteUsage, e
 		}
 		total.Minute, total.Streams, total.Incomplete = page.Minute, append(total.Streams, page.Streams...), total.Incomplete || page.Incomplete
 		total.MissingServers = slices.Compact(slices.Sorted(slices.Values(append(total.MissingServers, page.MissingServers...))))
+		total.LostServers = slices.Compact(slices.Sorted(slices.Values(append(total.LostServers, page.LostServers...))))
 		if query.Set(api.QueryAfter, page.Next); page.Next == "" {
 			return total, nil
 		}

@@ -48,6 +48,9 @@ func (c *UsageCommand) Run(ctx context.Context) (err error) {
 		if len(usage.MissingServers) > 0 {
 			fmt.Fprintf(os.Stderr, "Warning: %s lacks the share of %s.\n", usage.Minute.Format(time.RFC3339), strings.Join(usage.MissingServers, ", "))
 		}
+		if len(usage.LostServers) > 0 {
+			fmt.Fprintf(os.Stderr, "Warning: %s may have lost counts of %s.\n", usage.Minute.Format(time.RFC3339), strings.Join(usage.LostServers, ", "))
+		}
 		usage.Streams = slices.DeleteFunc(usage.Streams, func(row api.StreamUsage) bool { return c.Stream != "" && row.Stream != c.Stream })
 		if c.JSON {
 			if err := json.NewEncoder(os.Stdout).Encode(usage); err != nil {

@@ -34,6 +34,7 @@ type Metadata interface {
 	DeleteRaid(ctx context.Context, stream string) error
 	WaitForStreamWatch(ctx context.Context) error
 	CheckHistoryIntact() error
+	ListDiskLosses(ctx context.Context) (map[cluster.NodeID]time.Time, error)
 }
 
 // Directory is the part of directory.Service that a Service uses.

@@ -56,6 +56,10 @@ func (f *fakeFleet) WaitForStreamWatch(context.Context) error {
 
 func (*fakeFleet) CheckHistoryIntact() error { return nil }
 
+func (*fakeFleet) ListDiskLosses(context.Context) (map[cluster.NodeID]time.Time, error) {
+	return nil, nil
+}
+
 func (f *fakeFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := f.connectionErrors[request.URL.Host]; err != nil {
 		return nil, err

@@ -28,6 +28,7 @@ const (
 type usageReport struct {
 	usage.Report
 	MissingServers []string `json:"missing_servers,omitempty"`
+	LostServers    []string `json:"lost_servers,omitempty"`
 }
 
 func mergeUsageReports(reports []usageReport) usageReport {
@@ -35,6 +36,7 @@ func mergeUsageReports(reports []usageReport) usageReport {
 	for _, report := range reports {
 		total.Totals.AddTotals(report.Totals)
 		total.IsOpen, total.MissingServers = total.IsOpen || report.IsOpen, append(total.MissingServers, report.MissingServers...)
+		total.LostServers = append(total.LostServers, report.LostServers...)
 	}
 	return total
 }
@@ -125,15 +127,31 @@ func (s *Service) collectUsage(ctx context.Context, minute time.Time) api.UsageP
 		})
 	}))
 	slices.Sort(total.MissingServers)
+	lostServers, lossErr := s.listLostDisks(ctx, minute)
 	// Without etcd, the roster may lack a server.
 	page := api.UsagePage{Minute: minute, Streams: make([]api.StreamUsage, 0, len(total.Totals)), MissingServers: total.MissingServers}
-	page.Incomplete = waitForRecords() != nil || total.IsOpen || len(total.MissingServers) > 0
+	page.LostServers = slices.Compact(slices.Sorted(slices.Values(append(lostServers, total.LostServers...))))
+	page.Incomplete = cmp.Or(waitForRecords(), lossErr) != nil || total.IsOpen || len(page.MissingServers)+len(page.LostServers) > 0
 	for _, stream := range slices.Sorted(maps.Keys(total.Totals)) {
 		row := api.StreamUsage{Stream: stream, Usage: total.Totals[stream]}
 		row.ViewerSeconds = math.Round(row.ViewerSeconds*1000) / 1000
 		page.Streams = append(page.Streams, row)
 	}
 	return page
+}
+
+// listLostDisks returns the servers whose disk has left the cluster since the start of minute. It must follow the poll, which the
+// successor of such a disk answers only after its registration.
+func (s *Service) listLostDisks(ctx context.Context, minute time.Time) (ids []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recordWaitTimeout)
+	defer cancel()
+	losses, err := s.options.Metadata.ListDiskLosses(ctx)
+	for id, lostAt := range losses {
+		if lostAt.After(minute) {
+			ids = append(ids, string(id))
+		}
+	}
+	return ids, err
 }
 
 func formatUsagePath(minute time.Time) string {
@@ -147,6 +165,8 @@ func (s *Service) pollUsage(ctx context.Context, region string, minute time.Time
 		report, err := callNode[usage.Report](ctx, s.options.Transport, http.MethodGet, server.ID, formatUsagePath(minute))
 		if err != nil {
 			return usageReport{MissingServers: []string{string(server.ID)}}
+		} else if report.IsLossy {
+			return usageReport{Report: report, LostServers: []string{string(server.ID)}}
 		}
 		return usageReport{Report: report}
 	}))

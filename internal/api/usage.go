@@ -34,6 +34,8 @@ type UsagePage struct {
 	Next string `json:"next,omitempty"`
 	// MissingServers have not answered, so Streams lacks their share.
 	MissingServers []string `json:"missing_servers,omitempty"`
-	// Incomplete is true if a later request may give higher figures: a server is missing, or the minute has not ended there.
+	// LostServers have crashed, lost their disk or been removed, so Streams may lack a part of their share permanently.
+	LostServers []string `json:"lost_servers,omitempty"`
+	// Incomplete is true if the figures may be too low: a server is missing or lost, or the minute has not ended there.
 	Incomplete bool `json:"incomplete,omitempty"`
 }

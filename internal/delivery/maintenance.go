@@ -7,7 +7,6 @@ import (
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/timeouts"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const maintenanceInterval = timeouts.ProofInterval
@@ -42,18 +41,13 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	liveBps, moves := copyBps, moveCandidates{round: round, region: s.options.Self.Region, isDraining: load.Draining}
 	moves.allowsReturns = !s.hasNetworkQueue()
 	var demand linkDemand
-	// After a pause of this server, its viewers count for no longer than their slots could last.
-	sampledFrom := timing.GetLater(table.sampledAt, now.Add(-timeouts.SlotLease))
-	table.sampledAt = now
 	for _, watching := range table.audiences {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		requiredBps := watching.computeRequiredBitrate()
 		watching.sampledViewerCount.Store(int32(len(watching.slots)))
-		if !watching.replica.GetSnapshot().Ended {
-			s.options.Usage.CountViewers(watching.stream, int(watching.watchingCount.Load()), sampledFrom, now)
-		}
 		for visited := range watching.slots {
 			visited.mu.Lock()
+			table.countWatchTime(now, visited)
 			if table.removeIfExpired(now, visited) {
 				s.metrics.expiredSlots.Inc()
 			} else if visited.lease.IsMoving(now) {
@@ -75,6 +69,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 		}
 		liveBps += int64(len(watching.slots)) * declaredBps
 	}
+	table.sampledAt = now
 	s.options.Scheduler.SetReservedRates(liveBps, repairBps)
 	demand.shedExcess(s.options.Self.CapacityBps, copyBps)
 	excessBps := table.budget.GetExcessBps() + demand.unreservedBps - moves.movingBps

@@ -52,7 +52,7 @@ func newMetrics(
 	newCounterVec := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
-	return &metrics{
+	created := &metrics{
 		admissions: newCounterVec("admissions_total", "Viewers admitted: new, displaced, moved or switched.", "kind"),
 		redirects: newCounterVec("redirects_total",
 			"Viewers redirected: placement, full, address_limit, stale, move or forward.", "cause"),
@@ -73,6 +73,10 @@ func newMetrics(
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 1.5, 2, 3, 4, 5, 6},
 		}),
 	}
+	// An alert divides these two series, so they exist from the start.
+	created.refusals.WithLabelValues(string(causeFull))
+	created.admissions.WithLabelValues("new")
+	return created
 }
 
 func (m *metrics) countAdmission(session *Session) {

@@ -127,6 +127,9 @@ func (s *Session) recordVideo(byteCount int) {
 	if s.isHead {
 		return
 	}
-	s.slot.applyUpdate(func(served *slot) { served.setWatchingState(served.isLinked, true) })
+	s.slot.applyUpdate(func(served *slot) {
+		served.setWatchingState(served.isLinked, true)
+		served.watchTime.recordVideo(time.Now())
+	})
 	s.service.options.Usage.CountBytes(s.Stream, byteCount)
 }

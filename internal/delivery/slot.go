@@ -48,9 +48,10 @@ type slot struct {
 	// isLinked is true while the slot is in audience.slots.
 	isLinked bool
 	// hasVideo is true once a whole segment or part of the stream has been sent to the viewer.
-	hasVideo bool
-	lease    admission.Lease
-	region   string
+	hasVideo  bool
+	watchTime watchTime
+	lease     admission.Lease
+	region    string
 	// awaitedNumber is the highest segment for whose grant a playlist request has waited. The viewer's next
 	// segment request uses those grantedBytes.
 	awaitedNumber uint64

@@ -188,6 +188,7 @@ func (t *slotTable) removeSlot(removed *slot) {
 
 func (t *slotTable) unlinkSlot(removed *slot) {
 	removed.isRemoved = true
+	t.countWatchTime(time.Now(), removed)
 	t.endArrival(removed)
 	t.addresses.AddUsage(removed.address, -1, -removed.bitrateBps)
 	delete(removed.audience.slots, removed)

@@ -87,6 +87,7 @@
 // These are collected:
 //
 //	commands/NAME, removals/ID  modified by each admin call and removal, so that a late write fails
+//	disk-losses/ID              when the server was removed or started with an empty disk, which its usage does not outlast
 //	writers/BOOT-ID             modified by each transaction of that process, which shows whether etcd has lost one
 //
 // Every collectionInterval a directory node collects the keys that have not changed since the previous collection. It

@@ -98,6 +98,7 @@ func (c *Membership) publishMember(ctx context.Context, lease clientv3.LeaseID, 
 		return err
 	}
 	leaseRevision, previousPatterns := store.GetModRevision(current[leaseKey]), ""
+	var writes []clientv3.Op
 	if store.GetModRevision(current[memberKey]) != 0 { // A process that cannot reach etcd has no lease, but runs.
 		holder, err := store.DecodeRead[cluster.Member](current[memberKey])
 		if err != nil {
@@ -114,11 +115,14 @@ func (c *Membership) publishMember(ctx context.Context, lease clientv3.LeaseID, 
 				"server %q at %s does not answer, and may only be cut off; use another id, or run `bitlark remove %[1]s` if it has stopped for good",
 				self.ID, holder.PeerAddress)
 		}
+		if *publishedRevision == 0 && c.hasStartedEmpty && holder.Role == cluster.RoleServer && holder.BootID != self.BootID {
+			writes = append(writes, store.NewDiskLossWrite(self.ID))
+		}
 	}
-	writes := []clientv3.Op{
+	writes = append(writes,
 		clientv3.OpPut(memberKey, store.EncodeValue(self)),
 		clientv3.OpPut(leaseKey, store.EncodeValue(self.BootID), clientv3.WithLease(lease)),
-	}
+	)
 	if self.Privacy.Patterns != previousPatterns {
 		writes = append(writes, clientv3.OpPut(privacyVersionKey, ""))
 	}

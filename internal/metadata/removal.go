@@ -49,6 +49,9 @@ func (c *Client) deleteRegistration(ctx context.Context, id cluster.NodeID) erro
 			return err
 		}
 		writes := []clientv3.Op{clientv3.OpDelete(memberKey), clientv3.OpPut(store.RemovalPrefix+string(id), "")}
+		if member.Role == cluster.RoleServer {
+			writes = append(writes, store.NewDiskLossWrite(id))
+		}
 		result, err := c.etcd.CommitMembership(ctx, store.WriteAccess, clientv3.OpTxn(current.CompareUnchanged(), writes, nil))
 		if err != nil || result.Responses[0].GetResponseTxn().Succeeded {
 			return err

@@ -43,7 +43,7 @@ func (c *Client) CollectGarbage(ctx context.Context, now time.Time) error {
 	if err != nil || now.Sub(collectedAt) < collectionInterval {
 		return err
 	}
-	horizon, prefixes := store.GetModRevision(current[collectionKey]), []string{commandPrefix, store.RemovalPrefix}
+	horizon, prefixes := store.GetModRevision(current[collectionKey]), []string{commandPrefix, store.RemovalPrefix, store.DiskLossPrefix}
 	writes := []clientv3.Op{clientv3.OpPut(collectionKey, store.EncodeValue(now))}
 	// The checkpoint of a stopped server may prove a rollback, and the horizon would excuse its absence.
 	servers := c.GetRoster().ListMembers(cluster.RoleServer, cluster.AllRegions)

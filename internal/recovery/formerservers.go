@@ -205,6 +205,6 @@ func (m *machine) removeFormerServer(ctx context.Context, current round, id clus
 	}
 	return m.commitInFence(ctx, current, clientv3.OpTxn(registration.CompareUnchanged(), []clientv3.Op{
 		clientv3.OpDelete(store.MemberPrefix + string(id)), clientv3.OpPut(store.RemovalPrefix+string(id), ""),
-		clientv3.OpDelete(current.getMissingKey(id)),
+		clientv3.OpDelete(current.getMissingKey(id)), store.NewDiskLossWrite(id),
 	}, nil))
 }

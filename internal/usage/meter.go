@@ -1,7 +1,7 @@
 // Package usage counts the bytes and viewer-seconds that one server delivers, for each stream and minute of its clock.
 //
 // Deliveries add to a map in memory. Every saveInterval that map is added to one file for each minute, so a crash
-// loses at most that interval. Nothing is sent to another node until the admin API asks for a minute.
+// loses at most that interval, and the next process reports the loss. Nothing is sent to another node until the admin API asks for a minute.
 package usage
 
 import (
@@ -25,8 +25,9 @@ import (
 
 const (
 	saveInterval = 10 * time.Second
-	// settlingTime is how long after its end a minute may still grow, because viewers are sampled.
-	settlingTime = 2 * time.Second
+	// settlingTime is how long after its end a minute may still grow, because a viewer is counted at its next request.
+	settlingTime   = 5 * time.Second
+	coverageSuffix = "-coverage.json"
 	// fileNameLayout makes the order of the names that of the minutes.
 	fileNameLayout = "20060102T1504Z.json"
 )
@@ -52,6 +53,8 @@ type Report struct {
 	Totals Totals `json:"totals"`
 	// IsOpen is true if the minute can still grow.
 	IsOpen bool `json:"open,omitempty"`
+	// IsLossy is true if a crash may have lost counts of the minute.
+	IsLossy bool `json:"lossy,omitempty"`
 }
 
 // Meter is safe for concurrent use. The methods that count do not wait for the disk, and do nothing on a nil Meter.
@@ -59,6 +62,7 @@ type Meter struct {
 	directory  string
 	logger     *slog.Logger
 	failureLog rate.Sometimes
+	coverage   coverage // Immutable.
 
 	fileMu sync.Mutex // Serializes the access to the files, and guards unsaved. It precedes mu.
 	// unsaved has the whole content of each file that is outdated, so that the retry of a failed write adds nothing twice.
@@ -69,10 +73,10 @@ type Meter struct {
 	added map[time.Time]Totals
 }
 
-// NewMeter returns a Meter that keeps its files in directory. The caller must call Run.
+// NewMeter returns a Meter that keeps its files in directory, and its coverage beside that. The caller must call Run.
 func NewMeter(directory string, logger *slog.Logger) *Meter {
 	return &Meter{
-		directory: directory, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute},
+		directory: directory, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}, coverage: readCoverage(directory + coverageSuffix),
 		unsaved: make(map[time.Time]Totals), added: make(map[time.Time]Totals),
 	}
 }
@@ -82,13 +86,17 @@ func (m *Meter) CountBytes(stream string, byteCount int) {
 	m.addUsage(time.Now(), stream, api.Usage{Bytes: int64(byteCount)})
 }
 
-// CountViewers adds viewerCount viewers from start until end.
+// CountViewers adds viewerCount viewers from start until end. The part in a minute that has settled counts in the current one.
 func (m *Meter) CountViewers(stream string, viewerCount int, start, end time.Time) {
 	// Only end is read as a wall clock time, so that a step of the clock adds no viewer-seconds.
 	for remaining := end.Sub(start); viewerCount > 0 && remaining > 0; {
 		minute := end.Add(-1).Truncate(time.Minute)
 		duration := min(remaining, end.Sub(minute))
-		m.addUsage(minute, stream, api.Usage{ViewerSeconds: float64(viewerCount) * duration.Seconds()})
+		instant := minute
+		if !isOpen(minute) {
+			instant = time.Now()
+		}
+		m.addUsage(instant, stream, api.Usage{ViewerSeconds: float64(viewerCount) * duration.Seconds()})
 		end, remaining = minute, remaining-duration
 	}
 }
@@ -109,7 +117,7 @@ func (m *Meter) addUsage(instant time.Time, stream string, added api.Usage) {
 // ReadMinute returns the usage of the minute that contains instant.
 func (m *Meter) ReadMinute(instant time.Time) (report Report, err error) {
 	minute := instant.Truncate(time.Minute).UTC()
-	report.IsOpen = time.Since(minute) < time.Minute+settlingTime
+	report.IsOpen, report.IsLossy = isOpen(minute), m.coverage.mayLackCounts(minute)
 	m.fileMu.Lock()
 	defer m.fileMu.Unlock()
 	if report.Totals = maps.Clone(m.unsaved[minute]); report.Totals == nil {
@@ -139,20 +147,25 @@ func (m *Meter) readFile(minute time.Time) (Totals, error) {
 	return totals, nil
 }
 
-// Run saves the counts until ctx ends, and then a last time.
+// Run saves the counts at once and until ctx ends, and then a last time.
 func (m *Meter) Run(ctx context.Context) error {
 	var trimmedAt time.Time
-	for isRunning := true; isRunning; {
-		isRunning = timing.WaitForTick(ctx, saveInterval)
+	for isRunning := true; ; isRunning = timing.WaitForTick(ctx, saveInterval) {
+		saved := coverage{SavedAt: time.Now(), IsRunning: isRunning, Losses: m.coverage.Losses}
 		err := m.saveCounts()
+		if err == nil {
+			err = jsonfile.WriteValue(m.directory+coverageSuffix, saved)
+		}
 		if isRunning && time.Since(trimmedAt) >= time.Hour {
 			err, trimmedAt = errors.Join(err, m.deleteExpiredFiles()), time.Now()
 		}
 		if err != nil {
 			m.failureLog.Do(func() { m.logger.Warn("usage files are not updated", "directory", m.directory, "error", err) })
 		}
+		if !isRunning {
+			return nil
+		}
 	}
-	return nil
 }
 
 // saveCounts keeps in memory what it cannot write, until that has expired.
@@ -194,6 +207,8 @@ func (m *Meter) returnCounts(minute time.Time, totals Totals) {
 		}
 	}
 }
+
+func isOpen(minute time.Time) bool { return time.Since(minute) < time.Minute+settlingTime }
 
 // isExpired leaves an hour for the difference between this clock and that of a directory node.
 func isExpired(minute time.Time) bool { return time.Since(minute) > api.UsageRetention+time.Hour }

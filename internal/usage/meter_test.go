@@ -2,6 +2,7 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"os"
@@ -87,5 +88,43 @@ func TestFailedWriteIsRepeatedAndADamagedFileIsAnError(t *testing.T) {
 		if report, err := meter.ReadMinute(start); err == nil {
 			t.Errorf("minute with a damaged file = %+v, expected an error", report)
 		}
+	})
+}
+
+func TestOnlyMinutesFromTheLastSaveBeforeACrashAreLossy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, start := t.TempDir(), time.Now()
+		_, stop := startMeter(t, directory)
+		time.Sleep(30 * time.Second)
+		stop()
+		_, stop = startMeter(t, directory)
+		time.Sleep(65 * time.Second)
+		crashed, err := os.ReadFile(directory + coverageSuffix)
+		stop()
+		if err := errors.Join(err, os.WriteFile(directory+coverageSuffix, crashed, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		for range 2 { // The loss outlasts a clean restart.
+			meter, stop := startMeter(t, directory)
+			time.Sleep(2 * time.Minute)
+			for index, expected := range []bool{false, true, true, false} {
+				if actual, err := meter.ReadMinute(start.Add(time.Duration(index) * time.Minute)); actual.IsLossy != expected || err != nil {
+					t.Errorf("minute %d = %+v, %v; expected IsLossy %t", index, actual, err, expected)
+				}
+			}
+			stop()
+		}
+	})
+}
+
+func TestSettledMinuteDoesNotGrow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, _ := startMeter(t, t.TempDir())
+		start := time.Now()
+		time.Sleep(68 * time.Second)
+		meter.CountViewers("a", 1, start.Add(58*time.Second), time.Now())
+		checkMinute(t, meter, start, Totals{}, false)
+		checkMinute(t, meter, time.Now(), Totals{"a": {ViewerSeconds: 10}}, true)
 	})
 }

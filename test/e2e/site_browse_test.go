@@ -171,3 +171,22 @@ func TestExampleSiteListsStreamsAndShowsGoLiveNotices(t *testing.T) {
 	nextURL := runInWindow(window, chromedp.Evaluate[string](`document.querySelector("#next").href`))
 	waitForMatch(openWindow(t, browser, nextURL), "#streams", `art 0 watching since .* UTC$`)
 }
+
+func TestUsageNamesEachServerWhoseShareMayBeLost(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 6})
+	ids, failedAt := c.ListIDs(cluster.RoleServer), time.Now()
+	crashed, wiped, removed, restarted := ids[0], ids[1], ids[2], ids[3]
+	c.KillNode(crashed)
+	c.StopNodes(wiped, removed, restarted)
+	c.WipeDisk(wiped)
+	c.RestartNodes(crashed, wiped, restarted)
+	testwait.WaitUntil(t, progressTimeout, func() error { return c.Admin.RemoveNode(t.Context(), removed) })
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		usage, err := c.Admin.GetUsage(t.Context(), failedAt)
+		if expected := ids[:3]; !usage.Incomplete || !slices.Equal(usage.LostServers, expected) || usage.MissingServers != nil {
+			return fmt.Errorf("usage = %+v, %v; expected an incomplete minute with the lost servers %v", usage, err, expected)
+		}
+		return nil
+	})
+}

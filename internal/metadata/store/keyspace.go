@@ -1,6 +1,10 @@
 package store
 
 import (
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"bitlark.example/bitlark/internal/cluster"
 )
 
@@ -8,9 +12,10 @@ import (
 const (
 	KeyRoot           = "/bitlark/"
 	NodePrefix        = KeyRoot + "nodes/"
-	MemberPrefix      = NodePrefix + "member/" // Kept until the node is removed.
-	LeasePrefix       = NodePrefix + "lease/"  // Bound to the node's lease.
-	RemovalPrefix     = KeyRoot + "removals/"  // Empty values, which garbage collection deletes.
+	MemberPrefix      = NodePrefix + "member/"   // Kept until the node is removed.
+	LeasePrefix       = NodePrefix + "lease/"    // Bound to the node's lease.
+	RemovalPrefix     = KeyRoot + "removals/"    // Empty values, which garbage collection deletes.
+	DiskLossPrefix    = KeyRoot + "disk-losses/" // Times, which garbage collection deletes.
 	GenerationKey     = KeyRoot + "generation"
 	WriterPrefix      = KeyRoot + "writers/" // Empty values; see Writer.
 	LastWriterKey     = KeyRoot + "last-writer"
@@ -22,4 +27,9 @@ const (
 // ListRegistrationKeys returns the keys that the registration of node id consists of.
 func ListRegistrationKeys(id cluster.NodeID) []string {
 	return []string{MemberPrefix + string(id), LeasePrefix + string(id), RemovalPrefix + string(id)}
+}
+
+// NewDiskLossWrite records that the data-dir which server id has had until now is no longer in the cluster.
+func NewDiskLossWrite(id cluster.NodeID) clientv3.Op {
+	return clientv3.OpPut(DiskLossPrefix+string(id), EncodeValue(time.Now()))
 }

@@ -1,0 +1,60 @@
+package delivery
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/usage"
+)
+
+func TestViewerSecondsEndWithTheViewersLastRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		// continueViewing follows the viewer's first 10 s.
+		continueViewing func(f *fixture, link string, watched *slot)
+		expectedSeconds float64
+	}{
+		"the viewer resumes elsewhere": {func(*fixture, string, *slot) {}, 10},
+		"an abandoned request ends after a pause": {func(f *fixture, link string, _ *slot) {
+			time.Sleep(8 * time.Second)
+			f.saveSegment(testStream, testBitrateBps)
+			table := f.servers["a"].slots
+			table.mu.Lock()
+			table.sampledAt = time.Now().Add(-8 * time.Second)
+			table.mu.Unlock()
+			f.expectSegment(link, 7, "")
+		}, 10},
+		"the viewer rewinds after the end": {func(f *fixture, _ string, watched *slot) {
+			f.endBroadcast()
+			for range 3 {
+				time.Sleep(segmentDuration)
+				(&Session{service: f.servers["a"].Service, slot: watched}).recordVideo(0)
+			}
+		}, 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				meter, table := usage.NewMeter(t.TempDir(), slog.New(slog.DiscardHandler)), f.servers["a"].slots
+				table.mu.Lock()
+				table.options.Usage = meter
+				table.mu.Unlock()
+				time.Sleep(maintenanceInterval / 2)
+				start, link := time.Now(), f.joinViewers("a", 1)[0]
+				for number := uint64(2); number <= 6; number++ {
+					time.Sleep(segmentDuration)
+					f.saveSegment(testStream, testBitrateBps)
+					link = f.expectSegment(link, number, "").next
+				}
+				for _, watched := range table.slots.Range {
+					test.continueViewing(f, link, watched.(*slot))
+				}
+				time.Sleep(2 * timeouts.SlotLease)
+				if report, err := meter.ReadMinute(start); math.Abs(report.Totals[testStream].ViewerSeconds-test.expectedSeconds) > 0.1 {
+					t.Errorf("usage = %+v, %v; expected %v viewer-seconds", report, err, test.expectedSeconds)
+				}
+			})
+		})
+	}
+}
