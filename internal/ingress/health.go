@@ -51,6 +51,7 @@ func (s *Service) probeDirectory(ctx context.Context, baseURL string) error {
 		return err
 	}
 	request.URL.Path = "/healthz"
+	request.Close = true // A timeout would not close a lost HTTP/2 connection.
 	response, err := (&http.Client{Transport: s.options.Transport, Timeout: probeTimeout}).Do(request)
 	if err != nil {
 		return err
