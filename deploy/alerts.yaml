@@ -77,9 +77,11 @@ groups:
         expr: |
           sum(rate(bitlark_directory_lookups_total{outcome="refused"}[2m]))
             / sum(rate(bitlark_directory_lookups_total[2m])) > 0.01
+          or sum(rate(bitlark_delivery_refusals_total{cause="full"}[2m]))
+            / (sum(rate(bitlark_delivery_refusals_total{cause="full"}[2m])) + sum(rate(bitlark_delivery_admissions_total[2m]))) > 0.01
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $value | humanizePercentage }} of lookups find no capacity."}
+        annotations: {summary: "{{ $value | humanizePercentage }} of lookups or joins find no capacity."}
       - alert: BitlarkDeliveryLagging
         expr: histogram_quantile(0.99, rate(bitlark_delivery_segment_age_seconds_bucket[5m])) > 4
         for: 5m

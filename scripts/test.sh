@@ -37,6 +37,7 @@ awk '/^func Test/ { name = $2; sub(/\(.*/, "", name) } /^\tt\.Parallel\(\)/ { pr
   # Sequential tests differ most in their duration, so they have more shards than there are workers.
   grep -vFxf "$run_directory/parallel" "$run_directory/all" | format_shards ./test/e2e $((4 * worker_count))
   echo test/deployment/initial-window.sh
+  if command -v promtool >/dev/null; then echo promtool test rules test/deployment/alerts.yaml; fi
   echo "test/deployment/run.sh '$run_directory/bitlark'"
   echo "'$run_directory/blackbox' local --binary '$run_directory/bitlark' --output-directory '$run_directory/run'" \
     "--seed 2 --duration 70s --viewers 40 --raid-viewers 0 --faults kill-owner,pause-owner"
