@@ -176,10 +176,13 @@ func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
 	l.usesSegments.Store(true)
 	if !l.hub.segmentMessenger.SendMessage(l.peer, header, payload) {
 		l.handleOverflow()
-		return
 	}
-	l.hub.options.ChargeEgress(len(payload))
-	l.hub.metrics.sentBytes.Add(float64(len(payload)))
+}
+
+// HandleWrite implements peer.WriteHandler.
+func (h segmentHandler) HandleWrite(payloadByteCount int) {
+	h.options.ChargeEgress(payloadByteCount)
+	h.metrics.sentBytes.Add(float64(payloadByteCount))
 }
 
 // handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.

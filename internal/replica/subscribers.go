@@ -7,6 +7,15 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/transport/peer"
+)
+
+// All subscriptions of a server can arrive at once, as after its pause. Their answers depend on the unsent bytes of its link.
+const (
+	// maxCatchUpBacklogBytes limits an answer to the newest segment. The subscriber fetches an older one if a viewer needs it.
+	maxCatchUpBacklogBytes = 16 << 20
+	// maxAnswerBacklogBytes leaves the subscriber to wait for the next segment, and so the link's queue room for that.
+	maxAnswerBacklogBytes = peer.MaxMessageBytes / 2
 )
 
 // canServe is false if this replica is leaving, too deep, or a descendant of the server id.
@@ -36,8 +45,10 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts
 		return
 	}
 	r.sendStatusTo(added, true, true)
-	missing := r.cache.segments
-	if afterNumber == 0 {
+	missing, backlogBytes := r.cache.segments, r.hub.segmentMessenger.CountUnsentBytes(from)
+	if backlogBytes > maxAnswerBacklogBytes {
+		return
+	} else if afterNumber == 0 || backlogBytes > maxCatchUpBacklogBytes {
 		missing = missing[max(len(missing)-1, 0):]
 	}
 	for _, retained := range missing {
@@ -45,7 +56,7 @@ func (r *Replica) handleSubscribe(from cluster.NodeID, afterNumber uint64, parts
 	}
 	added.sendNewParts(r.key, r.cache.open)
 	// A duplicate passes slow start while the subscriber waits for the next segment.
-	if !r.cache.isEmpty() && !added.link.isWarm.Load() {
+	if !r.cache.isEmpty() && !added.link.isWarm.Load() && backlogBytes <= maxCatchUpBacklogBytes {
 		added.link.sendSegment(r.key, r.cache.segments[len(r.cache.segments)-1].Segment)
 	}
 }

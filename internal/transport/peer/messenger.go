@@ -27,6 +27,12 @@ type ProgressHandler interface {
 	HandleProgress(from cluster.NodeID)
 }
 
+// WriteHandler is a Handler that accounts for the bytes that leave this node, which a discarded queue never does.
+type WriteHandler interface {
+	// HandleWrite precedes the write of each message with a payload.
+	HandleWrite(payloadByteCount int)
+}
+
 // Messenger exchanges messages of one protocol with other nodes. Messages arrive at most once,
 // and in order within a session. A pair of nodes uses one connection in both directions.
 type Messenger struct {
@@ -75,6 +81,19 @@ func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload
 	}
 	m.mu.Unlock()
 	return current != nil && current.enqueueFrame(frame{kind: frameMessage, header: encoded, payload: payload})
+}
+
+// CountUnsentBytes returns the size of the messages for peer that are queued or being written.
+func (m *Messenger) CountUnsentBytes(peer cluster.NodeID) int {
+	m.mu.Lock()
+	current := m.sessions[peer]
+	m.mu.Unlock()
+	if current == nil {
+		return 0
+	}
+	current.mu.Lock()
+	defer current.mu.Unlock()
+	return current.unsentBytes
 }
 
 // DisconnectPeer ends the session with peer, if there is one, and discards its queue.

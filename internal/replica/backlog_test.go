@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+)
+
+func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		hub, body := c.hubs["owner"], make([]byte, 1_500_000)
+		for index := range 200 {
+			location := c.getLocation()
+			location.Stream, location.BitrateBps = fmt.Sprint("stream-", index), 1
+			for number := range uint64(4) {
+				saved := makeSegment(number+1, number)
+				saved.Body, saved.Size = body, len(body)
+				hub.PublishSegment(location, saved)
+			}
+		}
+		c.network.isolateServer("g")
+		hub.visitReplicas(func(r *Replica) { r.handleSubscribe("g", 1, partPosition{}, time.Now()) })
+		synctest.Wait()
+		assertEqual(t, "overflows", testutil.ToFloat64(hub.metrics.queueOverflows), 0)
+		if unsent, charged := hub.segmentMessenger.CountUnsentBytes("g"), int(c.chargedBytes.Load()); unsent < 80*len(body) || charged > unsent/2 {
+			t.Errorf("unsent bytes = %d and charged bytes = %d, expected a segment of 80 streams, and only the network's buffer", unsent, charged)
+		}
+		c.killServer("owner") // The test's network would copy the queue.
+	})
+}
