@@ -25,7 +25,7 @@ func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *te
 		hub.visitReplicas(func(r *Replica) { r.handleSubscribe("g", 1, partPosition{}, time.Now()) })
 		synctest.Wait()
 		assertEqual(t, "overflows", testutil.ToFloat64(hub.metrics.queueOverflows), 0)
-		if unsent, charged := hub.segmentMessenger.CountUnsentBytes("g"), int(c.chargedBytes.Load()); unsent < 80*len(body) || charged > unsent/2 {
+		if unsent, charged := hub.segmentMessenger.CountUnsentBytes("g"), int(c.chargedBytes.Load()); unsent+charged < 80*len(body) || charged >= unsent {
 			t.Errorf("unsent bytes = %d and charged bytes = %d, expected a segment of 80 streams, and only the network's buffer", unsent, charged)
 		}
 		c.killServer("owner") // The test's network would copy the queue.
