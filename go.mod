@@ -16,6 +16,7 @@ require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/datarhei/gosrt v0.19.0
 	github.com/gaissmai/bart v0.32.2
+	github.com/google/pprof v0.0.0-20261118010117-084b33a85f63
 	github.com/jsimonetti/rtnetlink/v2 v2.3.0
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/prometheus/client_golang v1.25.0

@@ -17,6 +17,7 @@ type commands struct {
 
 	Run     runCommand     `cmd:"" help:"Run a workload on real processes."`
 	Merge   mergeCommand   `cmd:"" help:"Combine the results of a run on several hosts into a report."`
+	Limit   limitCommand   `cmd:"" help:"Measure the least cost of a delivery, a save, a copy and a handshake on this machine."`
 	Check   checkCommand   `cmd:"" help:"Check recorded client histories against the promises."`
 	Node    nodeCommand    `cmd:"" hidden:""`
 	Worker  workerCommand  `cmd:"" hidden:""`

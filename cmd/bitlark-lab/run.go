@@ -26,6 +26,7 @@ type runCommand struct {
 	Seed     *uint64 `help:"Seed that replaces the workload's."`
 	Report   string  `type:"path" xor:"output" placeholder:"FILE" help:"Write the JSON report of a run on one machine to this file."`
 
+	tableFlags      `embed:""`
 	baseline.Flags  `embed:""`
 	workload.Access `embed:""`
 
@@ -39,7 +40,8 @@ type runCommand struct {
 	DataDir        string `type:"existingdir" placeholder:"DIR" help:"Where the run keeps its nodes' data until it ends. Default: the temporary directory."`
 	LogDir         string `type:"path" placeholder:"DIR" help:"Save the log of each process here."`
 	RecordHistory  bool   `help:"Save every client exchange in the log directory, for the check command."`
-	Profile        bool   `help:"Save CPU and heap profiles of each process in the log directory."`
+	Profile        bool   `xor:"profile" help:"Save CPU and heap profiles of each process in the log directory."`
+	ProfileStride  int    `xor:"profile" placeholder:"N" help:"Profile every Nth process in each phase, so that --table can divide CPU time by purpose. --log-dir keeps the profiles."`
 
 	Hosts             []string `group:"Several hosts" and:"hosts" help:"Names or addresses of all hosts, in the same order on each."`
 	HostIndex         int      `group:"Several hosts" help:"Index of this host in --hosts."`
@@ -61,7 +63,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil || c.Result != "" {
 		return err
 	}
-	return writeReport(merger, result.Conditions{}, c.Report)
+	return writeReport(merger, result.Conditions{}, c.Report, c.tableFlags)
 }
 
 func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
@@ -74,6 +76,7 @@ func (c *runCommand) buildPlan() (*plan.Plan, runner.Options, error) {
 	options := runner.Options{
 		HostIndex: c.HostIndex, Rejoin: c.Rejoin, Secret: rand.Text(), DataDirectory: c.DataDir, LogDirectory: c.LogDir,
 		NodeExecutable: c.NodeExecutable, RecordHistory: c.RecordHistory, Profile: c.Profile, ResultPath: c.Result, Progress: os.Stderr,
+		ProfileStride: c.ProfileStride,
 	}
 	if len(c.Hosts) > 0 {
 		spec.Hosts, spec.LoadStart, options.Secret = c.Hosts, time.Unix(c.StartAt, 0), os.Getenv("BITLARK_LAB_SECRET")
@@ -92,6 +95,10 @@ func (c *runCommand) checkFlags(spec plan.Spec, options runner.Options) error {
 	switch {
 	case (c.RecordHistory || c.Profile) && c.LogDir == "":
 		return errors.New("--record-history and --profile require --log-dir")
+	case c.ProfileStride < 0:
+		return fmt.Errorf("--profile-stride is %d, expected 0 or more", c.ProfileStride)
+	case c.Table != "" && c.Result != "":
+		return errors.New("--table is not available with --result; pass it to the merge command")
 	case len(options.Secret) < minSecretLength:
 		return fmt.Errorf("BITLARK_LAB_SECRET has %d characters, expected at least %d and the same on every host", len(options.Secret), minSecretLength)
 	case len(c.Hosts) > 0 && !c.Rejoin && time.Until(spec.LoadStart) <= 0:

@@ -109,6 +109,7 @@ func TestLabRunsEveryLoadEventOnTwoHosts(t *testing.T) {
 		return []string{
 			"run", "workload.yaml", "--data-dir", ".", "--log-dir", "logs", "--record-history", "--result", "result-" + host,
 			"--hosts", subnet + "1," + subnet + "2", "--host-index", host, "--start-at", startAt, "--hls-share", "0.1",
+			"--profile-stride", "2",
 		}
 	}
 	second, secondOutput := run.startCommand(listArguments("1")...)
@@ -116,7 +117,16 @@ func TestLabRunsEveryLoadEventOnTwoHosts(t *testing.T) {
 	if err := second.Wait(); err != nil {
 		t.Fatalf("second host: %v\n%s", err, secondOutput)
 	}
-	run.runCommand("merge", "result-0", "result-1", "--report", "report.json")
+	run.runCommand("merge", "result-0", "result-1", "--report", "report.json", "--table", "table.md")
+	table, err := os.ReadFile(filepath.Join(run.directory, "table.md"))
+	for _, expected := range []string{
+		"| fleet start | start | 2 |", "| 1 s raid+lookups | raid join | 2 |", "| 1 s raid+lookups | raid join | 40 |",
+		"| metadata | etcd |", "| server | delivery |", "| server | save |", "| server | proofs |", "| worker | handshakes |",
+	} {
+		if !strings.Contains(string(table), expected) {
+			t.Errorf("table lacks %q (read error: %v):\n%s", expected, err, table)
+		}
+	}
 
 	outcome := run.readOutcome()
 	figures := outcome.Report

@@ -24,5 +24,9 @@ func (c *conn) writeAfterHold(data []byte) (length int) {
 	if sendTime, _ := path.ComputeTransfer(int64(len(data)), packetBytes); !isIdle || holdTime+earlyTolerance < sendTime+path.RoundTrip/2 {
 		return 0
 	}
-	return c.batchedSocket.WriteWithoutBlocking(data)
+	length = c.batchedSocket.WriteWithoutBlocking(data)
+	c.emulator.mu.Lock()
+	defer c.emulator.mu.Unlock()
+	c.emulator.countWrite(c.classifyWrite(data), length)
+	return length
 }

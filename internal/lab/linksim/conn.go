@@ -24,6 +24,8 @@ type conn struct {
 	batchedSocket batchedSocket // Nil unless socket is one.
 	isClosed      atomic.Bool   // Set under Emulator.mu.
 
+	classifier writeClassifier
+
 	writeMu   sync.Mutex // Keeps concurrent writes from interleaving.
 	writeGate gate
 	sender    sender
@@ -35,12 +37,18 @@ type conn struct {
 	deadlineMu sync.Mutex // Orders changes of the socket's read deadline with Close.
 }
 
-func (e *Emulator) newConn(socket net.Conn, route route) net.Conn {
+func (e *Emulator) newConn(socket net.Conn, route route, listenerName string) net.Conn {
 	if route.local.Kind == KindController || route.remote.Kind == KindController {
 		return socket
 	}
 	c := &conn{emulator: e, route: route, socket: socket}
 	c.sender = sender{conn: c, traffic: e.traffic[route.remote.Kind], windowBytes: ComputeInitialWindow(e.options.InitialWindow)}
+	if !route.isBetweenMembers() {
+		c.classifier.class.Store(new(string(route.remote.Kind) + listenerName))
+	}
+	e.mu.Lock()
+	e.countWrite(WritePreamble, preambleBytes)
+	e.mu.Unlock()
 	c.rawSocket, _ = socket.(*rawsocket.Conn)
 	c.batchedSocket, _ = socket.(batchedSocket)
 	return c
@@ -55,6 +63,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	defer c.readMu.Unlock()
 	if len(c.heldData) == 0 && c.heldErr == nil {
 		length, err := c.socket.Read(buffer)
+		c.classifier.observeData(buffer[:length])
 		if c.isClosed.Load() {
 			return 0, c.newError("read", net.ErrClosed)
 		}
@@ -91,6 +100,7 @@ func (c *conn) waitForInboundPath() error {
 func (c *conn) Write(data []byte) (int, error) {
 	c.writeMu.Lock()
 	defer c.writeMu.Unlock()
+	c.classifier.observeData(data)
 	length := c.writeAfterHold(data)
 	for length < len(data) {
 		acceptedLength, err := c.enqueueData(data[length:])

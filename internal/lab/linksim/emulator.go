@@ -54,6 +54,8 @@ type Options struct {
 	// it, so that they share a wake-up: bytes to a client that follow the connection's first body,
 	// and bytes on a socket whose IsBatched method returns true.
 	BatchInterval time.Duration
+	// ListenerNames maps a listener's address to a suffix for the class of its writes to clients.
+	ListenerNames map[string]string
 	// DialSocket and ListenSocket open the underlying connections. The default is TCP.
 	DialSocket   func(ctx context.Context, address string) (net.Conn, error)
 	ListenSocket func(address string) (net.Listener, error)
@@ -85,6 +87,7 @@ type Emulator struct {
 	arrivals      timeQueue[*sender] // Senders by the arrival time of their first chunk in flight.
 	held          map[*sender]struct{}
 	traffic       map[Kind]*ByteCounts // The map itself is constant.
+	writeCounts   map[string]*WriteCount
 	buffers       bufferPool
 	nearFlowCount int // Senders that have isSending set, and a round trip below ClientRoundTrip.
 	timer         *time.Timer
@@ -107,12 +110,13 @@ func New(options Options) (*Emulator, error) {
 		options.ListenSocket = listenTCP
 	}
 	emulator := &Emulator{
-		options:    options,
-		startedAt:  time.Now(),
-		link:       sharedLink{byteRate: float64(options.Self.RateBps) / 8},
-		held:       make(map[*sender]struct{}),
-		traffic:    make(map[Kind]*ByteCounts),
-		timerDueAt: never,
+		options:     options,
+		startedAt:   time.Now(),
+		link:        sharedLink{byteRate: float64(options.Self.RateBps) / 8},
+		held:        make(map[*sender]struct{}),
+		traffic:     make(map[Kind]*ByteCounts),
+		timerDueAt:  never,
+		writeCounts: make(map[string]*WriteCount),
 
 		interRegionBytes: make([]atomic.Int64, len(options.RoundTrips)),
 	}

@@ -78,7 +78,7 @@ func (e *Emulator) DialAs(ctx context.Context, local Endpoint, address string) (
 		socket.Close()
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: socket.RemoteAddr(), Err: err}
 	}
-	return e.newConn(socket, route), nil
+	return e.newConn(socket, route, ""), nil
 }
 
 func (e *Emulator) performHandshake(ctx context.Context, socket net.Conn, local Endpoint, startedAt time.Time) (route, error) {

@@ -23,6 +23,7 @@ type acceptResult struct {
 type listener struct {
 	net.Listener
 	emulator   *Emulator
+	name       string
 	results    chan acceptResult
 	permits    chan struct{} // Each allows one accept(2).
 	closed     context.Context
@@ -38,6 +39,7 @@ func (e *Emulator) Listen(address string) (net.Listener, error) {
 		return nil, err
 	}
 	l := &listener{Listener: socketListener, emulator: e, results: make(chan acceptResult), permits: make(chan struct{}, maxAcceptLead)}
+	l.name = e.options.ListenerNames[address]
 	for range maxAcceptLead {
 		l.permits <- struct{}{}
 	}
@@ -69,7 +71,7 @@ func (l *listener) answerHandshake(socket net.Conn) {
 	route := route{local: emulator.options.Self, remote: remote}
 	isEstablished := err == nil && emulator.waitForHandshakePath(l.closed.Done(), route) &&
 		writePreamble(socket, route.local) == nil
-	if !stopInterrupt() || !isEstablished || !l.offerResult(acceptResult{conn: emulator.newConn(socket, route)}) {
+	if !stopInterrupt() || !isEstablished || !l.offerResult(acceptResult{conn: emulator.newConn(socket, route, l.name)}) {
 		socket.Close()
 	}
 }

@@ -31,6 +31,9 @@ func (s *sender) flushArrivals(mayBlock bool) {
 		if err != nil {
 			s.err = err
 		}
+		if length > 0 && !isFailed {
+			emulator.countWrite(s.conn.classifyWrite(data), length)
+		}
 		s.removeArrivals(chunkCount, data[length:])
 		s.sendAcknowledgement(length)
 		if length < len(data) {

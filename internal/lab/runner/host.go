@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 )
 
 const (
@@ -42,6 +44,8 @@ type Options struct {
 	// RecordHistory and Profile add the workers' exchanges, and profiles of the measured period,
 	// to LogDirectory.
 	RecordHistory, Profile bool
+	// ProfileStride, if positive, replaces Profile with a CPU profile for each phase, of one process in that many.
+	ProfileStride int
 	// ResultPath, if not empty, receives the result as soon as this host's workers have exited.
 	ResultPath string
 	Progress   io.Writer
@@ -60,6 +64,8 @@ type host struct {
 	workers    []*supervisedProcess
 	// processes holds the nodes and the workers.
 	processes []*supervisedProcess
+
+	nodesStartedAt, nodesReadyAt time.Time
 }
 
 // Run runs this host's share of p and returns its result. If p.LoadStart is zero, Run sets it
@@ -83,6 +89,13 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 		return nil, err
 	}
 	h.fleet = h.newFleet()
+	samplingContext, stopSampling := context.WithCancel(ctx)
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	defer stopSampling()
+	var machine timetable.Machine
+	var machineErr error
+	sampling.Go(func() { machine, machineErr = timetable.SampleMachine(samplingContext) })
 	if err := h.startProcesses(ctx); err != nil {
 		return nil, err
 	}
@@ -90,6 +103,12 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("run was interrupted: %w", context.Cause(ctx))
 	}
+	stopSampling()
+	sampling.Wait()
+	if machineErr != nil {
+		part.Failures = append(part.Failures, machineErr.Error())
+	}
+	part.HostRecords = []*timetable.HostRecord{h.buildRecord(machine, part.Faults)}
 	if merger, err = h.mergeResults(part); err == nil && options.ResultPath != "" {
 		err = merger.WriteFile(options.ResultPath)
 	}
@@ -116,16 +135,6 @@ func (h *host) startProcesses(ctx context.Context) error {
 	return nil
 }
 
-// buildProfile returns nil unless profiles are requested.
-func (h *host) buildProfile(name string) *telemetry.Profile {
-	if !h.options.Profile {
-		return nil
-	}
-	return &telemetry.Profile{
-		PathPrefix: h.getLogPath(name), Start: h.clock.ConvertToTime(0), End: h.clock.ConvertToTime(h.plan.Scenario.Duration),
-	}
-}
-
 func (h *host) startWorkers() error {
 	if h.plan.LoadStart.IsZero() {
 		h.plan.LoadStart = time.Now().Add(workerStartTime + time.Second).Truncate(time.Second)
@@ -136,7 +145,7 @@ func (h *host) startWorkers() error {
 		h.workers = append(h.workers, worker)
 		config := load.Config{
 			Spec: h.plan.Spec, Index: index, AdminToken: h.options.Secret,
-			ResultPath: h.getResultPath(worker), Profile: h.buildProfile(worker.name),
+			ResultPath: h.getResultPath(worker), Profile: h.assignProfile(worker, index),
 		}
 		if h.options.RecordHistory {
 			config.HistoryPath = h.getLogPath(worker.name + ".history.jsonl")
@@ -150,7 +159,8 @@ func (h *host) startWorkers() error {
 
 func (h *host) requestNodeProfiles() error {
 	for _, node := range h.fleet.nodes {
-		if err := node.sendCommand(labnode.Command{Profile: h.buildProfile(node.name)}); err != nil {
+		index := slices.Index(h.plan.Nodes, node.Node)
+		if err := node.sendCommand(labnode.Command{Profile: h.assignProfile(node.supervisedProcess, index)}); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,7 @@ func (h *host) startNodes(ctx context.Context) error {
 			}
 		}
 	}
+	h.nodesStartedAt, h.nodesReadyAt = startedAt, time.Now()
 	fmt.Fprintf(h.options.Progress, "%d of %d nodes run on this host and are ready after %.1f s\n",
 		len(h.fleet.nodes), len(h.plan.Nodes), time.Since(startedAt).Seconds())
 	return nil

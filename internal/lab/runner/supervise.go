@@ -32,6 +32,8 @@ type supervisedProcess struct {
 	options process.Options
 	log     *process.Log
 	series  *telemetry.Series
+	// profile is nil unless the process has a profile for each phase.
+	profile *telemetry.Profile
 
 	mu      sync.Mutex // Guards the fields below.
 	child   *process.Child

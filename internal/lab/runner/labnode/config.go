@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -27,6 +28,7 @@ type Config struct {
 	InitialWindow     int
 	CoalesceResponses bool
 	BatchInterval     time.Duration
+	ListenerNames     map[string]string
 	// BackboneFile and RegionLinkRatesBps are the arguments of linksim.OpenBackbone.
 	BackboneFile       string
 	RegionLinkRatesBps []int64
@@ -73,6 +75,9 @@ func BuildConfig(p *plan.Plan, node plan.Node, files Files) Config {
 	// A channel switch is a join on a connection that has had a body, and its time must be exact.
 	if !slices.ContainsFunc(p.Scenario.Events, func(event workload.Event) bool { return event.FromStream != workload.None }) {
 		nodeConfig.BatchInterval = p.ReadInterval
+	}
+	if node.Role != cluster.RoleMetadata {
+		nodeConfig.ListenerNames = map[string]string{node.GetListenAddress(plan.PortPriority): timetable.PrioritySuffix}
 	}
 	common := config.Common{ID: string(node.ID), Listen: node.GetListenAddress(plan.PortPublic), SecretFile: files.SecretFile}
 	switch node.Role {

@@ -19,6 +19,19 @@ const (
 	metricRepairAge   = "bitlark_ingest_repair_age_seconds"
 )
 
+// counterNames and histogramNames map a metric and its label to the telemetry.Counters that copy it.
+var (
+	counterNames = map[string]string{
+		"bitlark_replica_received_bytes_total":   telemetry.CounterCopiedBytes,
+		"bitlark_delivery_admissions_total/new":  telemetry.CounterAdmissions,
+		"bitlark_http_handshakes_total/admitted": telemetry.CounterHandshakes,
+	}
+	histogramNames = map[string]struct{ time, count string }{
+		"bitlark_segmentlog_commit_seconds": {telemetry.CounterCommitTime, telemetry.CounterCommits},
+		"bitlark_egress_wait_seconds/first": {telemetry.CounterFirstQueueTime, telemetry.CounterFirstBodies},
+	}
+)
+
 // loadReader derives the telemetry of a node from its emulator and its metrics.
 type loadReader struct {
 	emulator *linksim.Emulator
@@ -42,6 +55,7 @@ func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 	load.ControlBytes = total.ControlBytes - r.previous.ControlBytes
 	copyBytes := total.PayloadBytes - r.previous.PayloadBytes
 	r.previous = total
+	sample.Counters.SetWriteCounts(r.emulator)
 	if r.capacityBps == 0 {
 		return nil
 	}
@@ -54,6 +68,17 @@ func (r *loadReader) completeSample(sample *telemetry.Sample) error {
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			gauges[family.GetName()] += metric.GetGauge().GetValue()
+			name := family.GetName()
+			for _, label := range metric.GetLabel() {
+				name += "/" + label.GetValue()
+			}
+			if counter, isCopied := counterNames[name]; isCopied {
+				sample.Counters[counter] = int64(metric.GetCounter().GetValue())
+			}
+			if counters, isCopied := histogramNames[name]; isCopied {
+				sample.Counters[counters.time] = int64(1e6 * metric.GetHistogram().GetSampleSum())
+				sample.Counters[counters.count] = int64(metric.GetHistogram().GetSampleCount())
+			}
 		}
 	}
 	load.CopyBytes = copyBytes

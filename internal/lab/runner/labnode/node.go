@@ -30,7 +30,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 		return err
 	}
 	emulator, err := linksim.New(linksim.Options{
-		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint, Backbone: backbone,
+		RoundTrips: nodeConfig.Links.RoundTrips, Self: nodeConfig.Endpoint, Backbone: backbone, ListenerNames: nodeConfig.ListenerNames,
 		InitialWindow: nodeConfig.InitialWindow, CoalesceResponses: nodeConfig.CoalesceResponses, BatchInterval: nodeConfig.BatchInterval,
 	})
 	if err != nil {

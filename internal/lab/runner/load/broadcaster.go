@@ -139,6 +139,7 @@ func (b *broadcaster) recordOutcome(startedAt time.Duration, body linksim.BodySp
 	w := b.worker
 	now := w.clock.GetElapsed()
 	upload := measuredUpload{startedAt: startedAt, latency: now - startedAt, outageEvent: workload.None, isFirst: !b.hasUploaded.Swap(true)}
+	upload.wasRetried = wasRetried
 	upload.transferTime = time.Duration(body.FullBytes) * 8 * time.Second / linksim.ReferenceRateBps
 	if wasRetried {
 		upload.outageEvent = findRecentOutage(w.scenario, min(now, startedAt+workload.SegmentDuration))

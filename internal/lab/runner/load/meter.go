@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/result"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -29,6 +30,7 @@ type meter struct {
 	clock    plan.Clock
 	logger   *slog.Logger
 	host     int
+	phases   timetable.Phases
 	// nodeIndexes maps a node ID to its index, and nearestRegions a region to its nearest other one.
 	nodeIndexes    map[string]int
 	nearestRegions []int
@@ -41,6 +43,8 @@ type meter struct {
 	figures  *result.ClientFigures
 	load     telemetry.Load
 	symptoms telemetry.Symptoms
+	// total sums the loads of all samples.
+	total telemetry.Load
 }
 
 type measuredDelivery struct {
@@ -62,12 +66,13 @@ type measuredUpload struct {
 	// outageEvent is the index of the fault that forced a second attempt, or workload.None.
 	outageEvent int
 	// isFirst is true for a broadcaster's first upload.
-	isFirst bool
+	isFirst    bool
+	wasRetried bool
 }
 
 func newMeter(p *plan.Plan, host int, logger *slog.Logger) *meter {
 	m := &meter{
-		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger, host: host,
+		plan: p, scenario: p.Scenario, clock: p.NewClock(), logger: logger, host: host, phases: timetable.ListPhases(p),
 		nodeIndexes: make(map[string]int), nodeNames: make(map[string]string), figures: result.NewClientFigures(p.Scenario),
 	}
 	for index, node := range p.Nodes {
@@ -89,6 +94,8 @@ func (m *meter) completeSample(sample *telemetry.Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sample.Load, sample.Symptoms = m.load, m.symptoms
+	m.total.AddLoad(m.load)
+	sample.Counters[telemetry.CounterDeliveries], sample.Counters[telemetry.CounterSaves] = m.total.DeliveryCount, m.total.UploadCount
 	m.load, m.symptoms = telemetry.Load{}, telemetry.Symptoms{}
 	sample.WaitingViewerCount, sample.AudienceSize = int(m.waitingCount.Load()), int(m.audienceSize.Load())
 }
@@ -133,6 +140,7 @@ func (m *meter) recordJoin(join report.Join, stages result.JoinStages, server st
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.recordJoinRequest(join, stages, server)
 	if join.ArrivedAt < 0 {
 		if !join.Slow && join.Latency > -join.ArrivedAt {
 			m.figures.LateInitialViewerCount++
@@ -226,9 +234,14 @@ func (m *meter) recordUpload(upload measuredUpload) {
 		m.load.UploadCount++
 	}
 	measurements := m.figures.Measurements
+	kind := timetable.KindUpload
 	if upload.isFirst {
+		kind = timetable.KindFirstSave
 		report.RecordLatency(upload.latency, &measurements.FirstSave)
+	} else if upload.wasRetried {
+		kind = timetable.KindRetriedUpload
 	}
+	m.recordRequest(kind, upload.startedAt, upload.latency, "", nil)
 	switch {
 	case !m.isMeasured(upload.startedAt):
 	case upload.outageEvent != workload.None:
@@ -244,12 +257,18 @@ func (m *meter) recordKeyRequest(latency time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report.RecordLatency(latency, &m.figures.Measurements.KeyRequest)
+	m.recordRequest(timetable.KindKey, m.clock.GetElapsed()-latency, latency, "", nil)
 }
 
 func (m *meter) recordLookup(latency time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report.RecordLatency(latency, &m.figures.Measurements.Lookup)
+	startedAt := m.clock.GetElapsed()
+	if latency != workload.Never {
+		startedAt -= latency
+	}
+	m.recordRequest(timetable.KindLookup, startedAt, latency, "", nil)
 }
 
 // recordRetry counts a failure after which the client of operation tries again.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/lab/history"
 	"bitlark.example/bitlark/internal/lab/hlsplayer"
 	"bitlark.example/bitlark/internal/lab/linksim"
@@ -53,6 +54,8 @@ type viewerSession struct {
 	// displacingEvent is the index of the fault that took the viewer's server, or workload.None.
 	displacingEvent int
 	parts           partProgress
+	// interruptedAt is the start of a timetable.KindResume in progress, or workload.Never.
+	interruptedAt time.Duration
 }
 
 func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
@@ -68,6 +71,7 @@ func (w *worker) runViewer(ctx context.Context, schedule workload.Viewer) {
 	}
 	w.meter.audienceSize.Add(1)
 	session := &viewerSession{worker: w, schedule: schedule, switches: schedule.Switches, displacingEvent: workload.None}
+	session.interruptedAt = workload.Never
 	dial := w.newDialer(schedule.Region, rateBps)
 	connection := wire.NewTransport(func(ctx context.Context, address string) (net.Conn, error) {
 		w.meter.recordConnection(w.clock.GetElapsed())
@@ -189,6 +193,9 @@ func (s *viewerSession) RoundTrip(request *http.Request) (response *http.Respons
 	isRedirect := err == nil && (response.StatusCode == http.StatusTemporaryRedirect || response.StatusCode == http.StatusMovedPermanently)
 	s.countMutex.Lock()
 	defer s.countMutex.Unlock()
+	if isRedirect && response.Header.Get(api.HeaderRedirectReason) != api.RedirectReasonMove && !s.isMoving {
+		s.beginInterruption()
+	}
 	switch {
 	case err != nil:
 	case isRedirect && s.isJoining:
@@ -212,6 +219,7 @@ func (s *viewerSession) observeRetry(cause error, _ time.Duration) {
 	s.worker.meter.recordRetry("viewer", cause)
 	s.countMutex.Lock()
 	defer s.countMutex.Unlock()
+	s.beginInterruption()
 	_, isResponse := errors.AsType[*client.Problem](cause)
 	if !isResponse && !s.isJoining && !s.isMoving && !s.schedule.Slow {
 		s.displacingEvent = findRecentOutage(s.worker.scenario, s.worker.clock.GetElapsed())
@@ -249,6 +257,7 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 	if s.displacingEvent != workload.None {
 		w.meter.recordResume(s.displacingEvent, now)
 	}
+	s.endInterruption(now, delivery.Server)
 	s.isJoining, s.isMoving, s.displacingEvent = false, false, workload.None
 	s.isBatched.Store(s.announcedRaid == nil)
 }
@@ -257,6 +266,9 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 // viewer's own departure or the end of the run cut short within the 6 s bound is not counted.
 func (s *viewerSession) recordIncomplete() {
 	w := s.worker
+	if w.clock.GetElapsed()-outageEffectTime > s.interruptedAt {
+		s.endInterruption(workload.Never, "")
+	}
 	if raid := s.announcedRaid; raid != nil && !s.isJoining {
 		s.beginJoin(raid.At, raid.Stream, true)
 	}

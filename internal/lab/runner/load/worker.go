@@ -114,6 +114,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 
 func (w *worker) completeSample(sample *telemetry.Sample) error {
 	w.meter.completeSample(sample)
+	sample.Counters.SetWriteCounts(w.emulator)
 	for clause, count := range w.recorder.TakeSuspectCounts() {
 		sample.Symptoms.Suspects.AddCount(string(clause), count)
 	}

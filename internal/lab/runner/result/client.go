@@ -2,6 +2,7 @@ package result
 
 import (
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 	"bitlark.example/bitlark/internal/lab/workload"
 )
 
@@ -9,6 +10,7 @@ import (
 type ClientFigures struct {
 	Measurements               *report.Measurements
 	RaidJoins, BackgroundJoins JoinSamples
+	Requests                   timetable.Requests
 	// ScheduleLag is how late the workers' timers fired.
 	ScheduleLag report.Histogram
 	// Recoveries is indexed like Scenario.Events.
@@ -55,6 +57,7 @@ func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	f.Measurements.MergeMeasurements(other.Measurements)
 	f.RaidJoins.mergeSamples(other.RaidJoins)
 	f.BackgroundJoins.mergeSamples(other.BackgroundJoins)
+	f.Requests.MergeRequests(other.Requests)
 	f.ScheduleLag.MergeSamples(&other.ScheduleLag)
 	for event, recovery := range other.Recoveries {
 		f.GetRecovery(event).Resume.MergeSamples(&recovery.Resume)

@@ -9,9 +9,11 @@ import (
 	"slices"
 
 	"bitlark.example/bitlark/internal/lab/history"
+	"bitlark.example/bitlark/internal/lab/limit"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 )
 
 // totalHistoryBytes is shared by the history summaries of all hosts of a run.
@@ -86,6 +88,7 @@ func (m *Merger) AddPart(part *Part) error {
 	m.sum.Hosts = append(m.sum.Hosts, part.Hosts...)
 	m.sum.Processes = append(m.sum.Processes, part.Processes...)
 	m.sum.HostUsages = append(m.sum.HostUsages, part.HostUsages...)
+	m.sum.HostRecords = append(m.sum.HostRecords, part.HostRecords...)
 	m.sum.RaidSamples = append(m.sum.RaidSamples, part.RaidSamples...)
 	m.sum.Failures = append(m.sum.Failures, part.Failures...)
 	return nil
@@ -117,6 +120,15 @@ func (m *Merger) addFault(fault Fault) {
 // ComputeScheduleLag returns how late the timers of the added workers fired.
 func (m *Merger) ComputeScheduleLag() report.Percentiles {
 	return m.sum.Client.ScheduleLag.ComputePercentiles()
+}
+
+// FormatTimeTable returns the Markdown tables of package timetable. limits may be nil.
+func (m *Merger) FormatTimeTable(limits *limit.Report) string {
+	input := timetable.Input{Plan: m.plan, Requests: m.sum.Client.Requests, Hosts: m.sum.HostRecords, Limits: limits}
+	for _, fault := range m.sum.Faults {
+		input.Faults = append(input.Faults, timetable.Fault{Nodes: fault.Nodes, Start: fault.Start, End: fault.End})
+	}
+	return timetable.FormatTables(input)
 }
 
 // WriteFile saves the sum for a further merge.

@@ -11,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
+	"bitlark.example/bitlark/internal/lab/runner/timetable"
 )
 
 // Part is the result of a worker, of a host, or of several of them.
@@ -22,10 +23,11 @@ type Part struct {
 	// History is a summary in the format of package history.
 	History []byte
 	// Seconds holds the load of the nodes in each second of the measured period.
-	Seconds    []telemetry.Load
-	Processes  []ProcessUsage
-	HostUsages []HostUsage
-	Faults     []Fault
+	Seconds     []telemetry.Load
+	Processes   []ProcessUsage
+	HostUsages  []HostUsage
+	HostRecords []*timetable.HostRecord
+	Faults      []Fault
 	// RaidSamples come from the first host.
 	RaidSamples []RaidSample
 	// Failures lists what went wrong apart from the promises, such as the crash of a node.
@@ -33,7 +35,7 @@ type Part struct {
 }
 
 // RoleWorker is the role of a load worker in ProcessUsage.
-const RoleWorker cluster.Role = "worker"
+const RoleWorker = timetable.RoleWorker
 
 // ProcessUsage is the resource use of one process in the measured period.
 type ProcessUsage struct {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -16,6 +17,8 @@ import (
 type Profile struct {
 	PathPrefix string
 	Start, End time.Time
+	// Splits, if not empty, holds the ascending instants at which a new CPU profile begins. GetCPUPath names the files.
+	Splits []time.Time
 }
 
 // RecordOrLog profiles the CPU from Start to End, and the heap at End. It stops early if ctx ends.
@@ -26,21 +29,38 @@ func (p Profile) RecordOrLog(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
+// GetCPUPath returns the file of the CPU profile of the period with index.
+func (p Profile) GetCPUPath(index int) string {
+	if len(p.Splits) == 0 {
+		return p.PathPrefix + ".cpu.pprof"
+	}
+	return fmt.Sprintf("%s.%d.cpu.pprof", p.PathPrefix, index)
+}
+
 func (p Profile) writeProfiles(ctx context.Context) error {
 	timing.SleepFor(ctx, time.Until(p.Start))
-	cpuFile, err := os.Create(p.PathPrefix + ".cpu.pprof")
-	if err != nil {
-		return fmt.Errorf("create CPU profile: %w", err)
+	for index, end := range append(slices.Clip(p.Splits), p.End) {
+		if err := writeCPUProfile(ctx, p.GetCPUPath(index), end); err != nil {
+			return err
+		}
 	}
-	defer cpuFile.Close()
-	if err := pprof.StartCPUProfile(cpuFile); err != nil {
-		return fmt.Errorf("start CPU profile: %w", err)
-	}
-	timing.SleepFor(ctx, time.Until(p.End))
-	pprof.StopCPUProfile()
 	heapFile, err := os.Create(p.PathPrefix + ".heap.pprof")
 	if err != nil {
 		return fmt.Errorf("create heap profile: %w", err)
 	}
 	return errors.Join(pprof.WriteHeapProfile(heapFile), heapFile.Close())
+}
+
+func writeCPUProfile(ctx context.Context, path string, end time.Time) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("create CPU profile: %w", err)
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return fmt.Errorf("start CPU profile: %w", err)
+	}
+	timing.SleepFor(ctx, time.Until(end))
+	pprof.StopCPUProfile()
+	return nil
 }

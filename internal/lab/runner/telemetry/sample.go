@@ -21,6 +21,8 @@ type Sample struct {
 	// MemoryBytes is resident anonymous memory, which excludes the executable's shared pages.
 	MemoryBytes int64
 	Load
+	// Counters holds increases. While completeSample runs, it holds totals instead.
+	Counters Counters `json:",omitempty"`
 	Symptoms Symptoms `json:",omitzero"`
 }
 
@@ -85,13 +87,14 @@ func SendSamples(ctx context.Context, output io.Writer, completeSample func(*Sam
 	origin = origin.Add(rand.N(time.Second/2) - time.Duration(origin.Nanosecond()))
 	encoder := json.NewEncoder(output)
 	var previousCPUTime time.Duration
+	previousTotals := make(Counters)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(time.Second - time.Since(origin)%time.Second):
 		}
-		sample := Sample{At: origin.Add(time.Since(origin))}
+		sample := Sample{At: origin.Add(time.Since(origin)), Counters: readProcessTotals()}
 		// A process that has run out of file descriptors cannot read /proc, and must keep running.
 		// Its CPU time then counts in a later sample.
 		if stat, err := self.Stat(); err == nil {
@@ -104,6 +107,7 @@ func SendSamples(ctx context.Context, output io.Writer, completeSample func(*Sam
 		if err := completeSample(&sample); err != nil {
 			return err
 		}
+		sample.Counters = previousTotals.takeIncreases(sample.Counters)
 		if err := encoder.Encode(sample); err != nil {
 			return fmt.Errorf("send sample: %w", err)
 		}

@@ -36,6 +36,13 @@ func (s *Series) Write(data []byte) (int, error) {
 	}
 }
 
+// ListAllSamples returns every sample, in order.
+func (s *Series) ListAllSamples() []Sample {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clip(s.samples)
+}
+
 // ListSamples returns the samples taken within [from, to), at most one for each second.
 func (s *Series) ListSamples(from, to time.Time) []Sample {
 	s.mu.Lock()
