@@ -47,13 +47,16 @@ func (a *Admin) ListEvents(ctx context.Context, after string) (page EventPage, e
 }
 
 // FollowEvents yields each event that follows the cursor after, once and in order. It waits through outages, and ends
-// with an error that no retry can avoid: that of ctx, or a Problem such as ProblemCursorExpired.
+// with an error that no retry can avoid: that of ctx, or a Problem such as ProblemCursorExpired. It stays with a node until that fails.
 func (a *Admin) FollowEvents(ctx context.Context, after string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		for cursor := after; ; {
-			page, err := a.ListEvents(ctx, cursor)
+		for cursor, urlIndex, failureCount := after, 0, 0; ; {
+			node := *a
+			node.baseURLs = a.baseURLs[urlIndex : urlIndex+1]
+			page, err := node.ListEvents(ctx, cursor)
 			if err != nil {
-				if isTransient(err) && timing.SleepFor(ctx, eventRetryDelay) {
+				urlIndex, failureCount = (urlIndex+1)%len(a.baseURLs), failureCount+1
+				if isTransient(err) && ctx.Err() == nil && (failureCount%len(a.baseURLs) != 0 || timing.SleepFor(ctx, eventRetryDelay)) {
 					continue
 				}
 				if ctx.Err() != nil {
@@ -67,7 +70,7 @@ func (a *Admin) FollowEvents(ctx context.Context, after string) iter.Seq2[Event,
 					return
 				}
 			}
-			cursor = page.Next
+			cursor, failureCount = page.Next, 0
 		}
 	}
 }

@@ -37,13 +37,13 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	streams := make([]client.StreamSummary, 1)
+	var page client.StreamPage
 	switch {
 	case c.Stream != "" && c.Top != 0:
 		return fmt.Errorf("--top is %d, but the argument %q selects one stream", c.Top, c.Stream)
 	case c.Stream != "":
 		streams[0], err = admin.GetStreamHealth(ctx, c.Stream)
 	case c.Top != 0:
-		var page client.StreamPage
 		page, err = admin.ListStreamsByViewers(ctx, "", c.Top)
 		streams = page.Streams
 	default:
@@ -52,10 +52,10 @@ func (c *StreamsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Incomplete }) {
+	if len(page.UnreachableRegions) > 0 || slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Incomplete }) {
 		fmt.Fprintf(os.Stderr, "Warning: %s. bitlark status names them.\n", incompleteFiguresWarning)
 	}
-	if slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Unconfirmed }) {
+	if page.Unconfirmed || slices.ContainsFunc(streams, func(stream client.StreamSummary) bool { return stream.Unconfirmed }) {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", unconfirmedWarning)
 	}
 	if c.JSON {

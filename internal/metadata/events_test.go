@@ -113,7 +113,8 @@ func TestEachChangeOfAStreamHasItsEvents(t *testing.T) {
 		{"", func(r *record) { r.Retired = true }, ""},
 		// This record does not know under which key it is stored, so its first transaction conflicts.
 		{"", func(r *record) { *r = record{Stream: "s", Revision: r.Revision, Live: true, BroadcastID: "three"} }, "broadcast.started three "},
-		{"takedown", nil, "broadcast.ended three takedown,stream.taken_down  "},
+		{"raid", nil, "raid.announced  "},
+		{"takedown", nil, "raid.canceled  ,broadcast.ended three takedown,stream.taken_down  "},
 		{"takedown", nil, "stream.taken_down  "},
 	} {
 		if step.expected != "" {

@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -41,13 +40,16 @@ func (c *CommandStore) TakeDownStream(ctx context.Context, stream string, retire
 		retired.NeedsKey = true
 		retired.Announced = AnnouncedBroadcast{}
 		events := append(current.Announced.listEndEvents(api.EventReasonTakedown), api.Event{Type: api.EventTakenDown})
+		hasNoRaid, now := []clientv3.Cmp{store.CompareRevision(store.RaidPrefix+stream, 0)}, time.Now()
+		eventWrite := clientv3.OpTxn(hasNoRaid, buildOutboxWrites(now, stream, events...),
+			buildOutboxWrites(now, stream, append([]api.Event{{Type: api.EventRaidCanceled}}, events...)...))
 		takedown := Takedown{Epoch: retired.Epoch, LastNumber: retired.ExpiredThrough, KeyOrder: c.getNextOrder(entry.Key)}
 		return streamChange{
 			conditions: []clientv3.Cmp{
 				store.CompareNotChangedAfter(activePrefix+stream, current.Revision),
 				store.CompareNotChangedAfter(retiredPrefix+stream, current.Revision),
 			},
-			writes: append(slices.Concat(buildUnconfirmedWrites(previous.Record), buildOutboxWrites(time.Now(), stream, events...)),
+			writes: append(buildUnconfirmedWrites(previous.Record), eventWrite,
 				clientv3.OpDelete(store.RaidPrefix+stream),
 				clientv3.OpDelete(activePrefix+stream),
 				clientv3.OpPut(retiredPrefix+stream, store.EncodeValue(retired)),

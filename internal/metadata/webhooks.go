@@ -22,6 +22,8 @@ type WebhookState struct {
 	Cursor string `json:"cursor"`
 	// NeedsReset is true until the receiver has acknowledged the api.EventFeedReset that precedes Cursor.
 	NeedsReset bool `json:"needs_reset,omitempty"`
+	// FailingEvent is the JSON of an event whose requests fail at Sender, or "". A process that can deliver it may take over.
+	FailingEvent string `json:"failing_event,omitempty"`
 }
 
 // GetWebhook returns the state of the webhook name, or the zero WebhookState.

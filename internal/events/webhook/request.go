@@ -2,9 +2,9 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,12 +22,12 @@ import (
 const (
 	requestTimeout = 15 * time.Second
 	// The delay of a retry doubles from minRetryDelay to maxRetryDelay, and is then shortened by up to half at random.
-	minRetryDelay    = time.Second
-	maxRetryDelay    = time.Minute
+	minRetryDelay = time.Second
+	maxRetryDelay = time.Minute
+	// minFailureTime of failed requests makes the standbys try the event.
+	minFailureTime   = 2 * time.Second
 	maxResponseBytes = 64 << 10
 )
-
-var errSenderReplaced = errors.New("another process has taken over the webhook")
 
 // Signer signs with each of its secrets, so that a receiver can change its secret without a failed request.
 type Signer []*standardwebhooks.Webhook
@@ -57,36 +57,42 @@ func (s Signer) setHeaders(header http.Header, id string, now time.Time, body []
 	return nil
 }
 
-// deliverEvent repeats the request until it succeeds, ctx ends, or the webhook's state has changed since revision.
-func (s *Sender) deliverEvent(ctx context.Context, revision int64, event api.Event) error {
+// deliverEvent repeats the request until it succeeds, or ctx or the term ends.
+func (s *Sender) deliverEvent(ctx context.Context, current *term, event api.Event) error {
+	var firstFailedAt time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := s.postEvent(ctx, event)
-		if err == nil {
-			s.metrics.deliveries.Inc()
+		if err := current.waitForConfirmation(ctx); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		err := s.attemptEvent(ctx, event)
+		if err == nil && firstFailedAt.IsZero() {
+			return nil
+		} else if err == nil {
+			current.reportEvent(ctx, event, false)
 			return nil
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if firstFailedAt = cmp.Or(firstFailedAt, startedAt); time.Since(firstFailedAt) >= minFailureTime {
+			current.reportEvent(ctx, event, true)
 		}
-		s.metrics.failures.Inc()
-		s.failureLog.Do(func() {
-			s.options.Logger.Warn("webhook request failed", "webhook", s.name, "event", event.ID, "error", err)
-		})
 		if !timing.SleepFor(ctx, delay-rand.N(delay/2)) {
 			return ctx.Err()
-		}
-		if delay == maxRetryDelay && s.hasStateChanged(ctx, revision) {
-			return errSenderReplaced
 		}
 	}
 }
 
-// hasStateChanged is false without etcd, so that retries continue.
-func (s *Sender) hasStateChanged(ctx context.Context, revision int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-	defer cancel()
-	state, err := s.options.Store.GetWebhook(ctx, s.name)
-	return err == nil && state.Revision != revision
+// attemptEvent sends one request, and counts its outcome.
+func (s *Sender) attemptEvent(ctx context.Context, event api.Event) error {
+	err := s.postEvent(ctx, event)
+	if err == nil {
+		s.metrics.deliveries.Inc()
+	} else if ctx.Err() == nil {
+		s.metrics.failures.Inc()
+		s.failureLog.Do(func() {
+			s.options.Logger.Warn("webhook request failed", "webhook", s.name, "event", event.ID, "error", err)
+		})
+	}
+	return err
 }
 
 // postEvent follows no redirect, which could turn the POST into a GET whose 200 acknowledges nothing.

@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -40,6 +41,42 @@ type fakeCluster struct {
 	statuses      map[string]int
 	acknowledged  []string
 	requestCounts map[string]int
+	// lacksEtcd cannot read the state, and lacksRoute cannot reach the receiver.
+	lacksEtcd, lacksRoute cluster.NodeID
+}
+
+// fakeNode is the view of one node.
+type fakeNode struct {
+	*fakeCluster
+	id cluster.NodeID
+}
+
+func (n fakeNode) checkFault(affected *cluster.NodeID) (err error) {
+	n.applyUpdate(func() {
+		if *affected == n.id {
+			err = errors.New("injected failure")
+		}
+	})
+	return err
+}
+
+func (n fakeNode) GetWebhook(ctx context.Context, name string) (metadata.WebhookState, error) {
+	state, _ := n.fakeCluster.GetWebhook(ctx, name)
+	return state, n.checkFault(&n.lacksEtcd)
+}
+
+func (n fakeNode) SwapWebhook(ctx context.Context, name string, state metadata.WebhookState) (metadata.WebhookState, error) {
+	if err := n.checkFault(&n.lacksEtcd); err != nil {
+		return metadata.WebhookState{}, err
+	}
+	return n.fakeCluster.SwapWebhook(ctx, name, state)
+}
+
+func (n fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := n.checkFault(&n.lacksRoute); err != nil {
+		return nil, err
+	}
+	return n.fakeCluster.RoundTrip(request)
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
@@ -118,8 +155,9 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 func (c *fakeCluster) startSender(id cluster.NodeID) (sender *Sender, stop func()) {
 	c.applyUpdate(func() { c.members = append(c.members, cluster.Member{ID: id, Live: true}) })
 	sender = NewSender(Options{
-		Self: metadata.Holder{ID: id}, URL: "http://receiver/hook", Signer: c.signer, Transport: c, Store: c, WaitForEvents: c.waitForEvents,
-		Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(prometheus.NewRegistry()),
+		Self: metadata.Holder{ID: id}, URL: "http://receiver/hook", Signer: c.signer, Transport: fakeNode{c, id}, Store: fakeNode{c, id},
+		WaitForEvents: c.waitForEvents,
+		Logger:        slog.New(slog.DiscardHandler), Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	ctx, stop := context.WithCancel(c.t.Context())
 	go func() { _ = sender.Run(ctx) }()
@@ -218,5 +256,46 @@ func TestExpiredCursorCausesAReset(t *testing.T) {
 		c.checkAcknowledgedAfter(time.Second, "0-reset", "5-reset")
 		c.appendEvents("a1")
 		c.checkAcknowledgedAfter(time.Second, "a1")
+	})
+}
+
+func TestStandbyReplacesASenderWithoutARoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.startSender("first")
+		c.startSender("second")
+		c.applyUpdate(func() { c.lacksRoute = "first" })
+		c.appendEvents("a1", "a2")
+		c.checkAcknowledgedAfter(12*time.Second, "0-reset", "a1", "a1", "a2")
+		c.applyUpdate(func() { c.lacksRoute = "" })
+		c.checkAcknowledgedAfter(time.Hour)
+	})
+}
+
+func TestEventThatTheReceiverRefusesCausesNoTakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.statuses["a2"] = http.StatusInternalServerError
+		c.startSender("first")
+		c.startSender("second")
+		c.appendEvents("a1", "a2")
+		c.checkAcknowledgedAfter(time.Hour, "0-reset", "a1")
+	})
+}
+
+func TestSenderWithoutEtcdSendsNoEventAfterTheResetOfARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.statuses["a1"] = http.StatusInternalServerError
+		c.startSender("first")
+		c.startSender("second")
+		c.appendEvents("a1")
+		time.Sleep(time.Second)
+		c.applyUpdate(func() { c.lacksEtcd, c.members[0].Live, c.state = "first", false, metadata.WebhookState{} })
+		c.checkAcknowledgedAfter(4*time.Second, "0-reset", "1-reset")
+		c.applyUpdate(func() { clear(c.statuses) })
+		c.checkAcknowledgedAfter(time.Hour)
+		c.applyUpdate(func() { c.lacksEtcd = "" })
+		c.checkAcknowledgedAfter(time.Hour)
 	})
 }
