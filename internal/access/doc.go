@@ -16,6 +16,8 @@
 //   - Any server that has a lease. It passes the lease on with each replica status and window read, without
 //     extending it, so a server without etcd opens no connection for it.
 //
+// A 403 needs a lease too, because a restriction may have been lifted. For that a directory node has the one from etcd.
+//
 // A lease for one stream contains the policy itself instead of a version, so its receiver is never behind it.
 //
 // # Invariants

@@ -26,7 +26,9 @@ type Guard struct {
 	Policies PolicySource
 	// Leases is nil on a directory node, which only redirects to servers and forwards their responses.
 	Leases *Leases
-	Signer *token.Signer
+	// HasCurrentPolicies, unless nil, replaces the lease on a directory node. Only a refusal needs it.
+	HasCurrentPolicies func() bool
+	Signer             *token.Signer
 }
 
 // ServeViewer implements ViewerGuard. Without a lease next still runs, because its redirect leads a viewer out of a
@@ -36,7 +38,7 @@ func (g *Guard) ServeViewer(writer http.ResponseWriter, request *http.Request, n
 	var lease Lease
 	if err == nil {
 		lease = g.getLease(stream)
-		err = g.checkSignature(request, stream, lease.Policy, time.Now())
+		err = g.checkSignature(request, stream, lease, time.Now())
 	}
 	switch {
 	case err != nil:
@@ -60,7 +62,7 @@ func (g *Guard) MayContinueResponse(stream, signed string) bool {
 // CheckHeldRequest refuses a request that has waited since receivedAt, if stream has become private meanwhile. A signature
 // that has expired during the wait still counts.
 func (g *Guard) CheckHeldRequest(request *http.Request, stream string, receivedAt time.Time) error {
-	return g.checkSignature(request, stream, g.getLease(stream).Policy, receivedAt)
+	return g.checkSignature(request, stream, g.getLease(stream), receivedAt)
 }
 
 func (g *Guard) getLease(stream string) Lease {
@@ -86,11 +88,19 @@ func (g *Guard) authorizeResponse(request *http.Request, stream string, takedown
 	if lease.Policy.TakedownEpoch != takedownEpoch { // The handler may have selected its segment before that.
 		return fmt.Errorf("server %s has learned of a takedown of stream %s during this request", g.Self, stream)
 	}
-	return g.checkSignature(request, stream, lease.Policy, time.Now())
+	return g.checkSignature(request, stream, lease, time.Now())
 }
 
-func (g *Guard) checkSignature(request *http.Request, stream string, policy Policy, now time.Time) error {
-	if !policy.NeedsSignature() {
+func (g *Guard) isCurrent(lease Lease) bool {
+	if g.Leases != nil {
+		return lease.IsValid()
+	}
+	return g.HasCurrentPolicies == nil || g.HasCurrentPolicies()
+}
+
+// checkSignature answers 403, which is final, only by a current policy. The stream may have become public, or have a new secret.
+func (g *Guard) checkSignature(request *http.Request, stream string, lease Lease, now time.Time) error {
+	if !lease.Policy.NeedsSignature() {
 		return nil
 	}
 	_, signed := api.SplitTokenAndSignature(request)
@@ -101,7 +111,10 @@ func (g *Guard) checkSignature(request *http.Request, stream string, policy Poli
 	if signed != "" && len(secrets) == 0 {
 		return fmt.Errorf("stream %s is private, and node %s has no playback secret", stream, g.Self)
 	}
-	if cause := signature.VerifySignature(secrets, stream, signed, now); cause != nil {
+	if cause := signature.VerifySignature(secrets, stream, signed, now); cause != nil && !g.isCurrent(lease) {
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"node %s cannot confirm with etcd that stream %s is still private, and %v", g.Self, stream, cause).WithRetryAfter(time.Second)
+	} else if cause != nil {
 		return api.NewProblem(http.StatusForbidden, api.ProblemUnauthorized, "stream %s is private, and %v", stream, cause)
 	}
 	return nil

@@ -37,9 +37,10 @@ func runWithServer(t *testing.T, hasEtcd bool, test func(t *testing.T, s *testSe
 		}
 		s := new(testServer)
 		s.hasEtcd.Store(hasEtcd)
-		s.Guard = &access.Guard{Self: "self", Policies: &s.policies, Leases: access.NewLeases(&s.policies), Signer: signer}
+		leases := access.NewLeases(&s.policies)
+		s.Guard = &access.Guard{Self: "self", Policies: &s.policies, Leases: leases, Signer: signer}
 		peertest.StartService(t, func(ctx context.Context) error {
-			s.Leases.RenewFromEtcd(ctx, s.confirmPolicy)
+			leases.RenewFromEtcd(ctx, s.confirmPolicy)
 			return nil
 		})
 		s.Leases.WaitForFirstRenewal(t.Context())
@@ -154,9 +155,25 @@ func TestDelayedPublicLeaseDoesNotReplaceAPrivateOne(t *testing.T) {
 	})
 }
 
+func TestForbiddenNeedsACurrentPolicy(t *testing.T) {
+	for _, isDirectory := range []bool{false, true} {
+		runWithServer(t, true, func(t *testing.T, s *testServer) {
+			if isDirectory {
+				s.Guard = &access.Guard{Policies: &s.policies, HasCurrentPolicies: s.Leases.HasEtcdLease, Signer: s.Signer}
+			}
+			s.policies.AddPolicy("show", access.Policy{IsPrivate: true})
+			s.expectStatus(t, livePath, writeMedia, http.StatusForbidden)
+			s.hasEtcd.Store(false)
+			time.Sleep(access.LeaseDuration)
+			s.expectStatus(t, livePath, writeMedia, http.StatusServiceUnavailable)
+			s.expectStatus(t, livePath+"?signature=1-00", writeMedia, http.StatusServiceUnavailable)
+		})
+	}
+}
+
 func TestRefusalRenewsTheTokenOnlyWithA503(t *testing.T) {
 	for _, expected := range []int{http.StatusServiceUnavailable, http.StatusForbidden} {
-		runWithServer(t, false, func(t *testing.T, s *testServer) {
+		runWithServer(t, expected == http.StatusForbidden, func(t *testing.T, s *testServer) {
 			s.policies.AddPolicy("show", access.Policy{IsPrivate: expected == http.StatusForbidden})
 			claims := token.Claims{ViewerID: 1, Stream: "show", Server: "self"}
 			claims.RenewExpiry(time.Now())

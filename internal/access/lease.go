@@ -129,6 +129,9 @@ func (l *Leases) getEtcdLeaseTime() time.Time {
 	return l.suspensions.GetHistory().BackdateTime(*l.renewedAt.Load())
 }
 
+// HasEtcdLease reports whether the lease from etcd is valid.
+func (l *Leases) HasEtcdLease() bool { return Lease{IssuedAt: l.getEtcdLeaseTime()}.IsValid() }
+
 // IsRenewalOverdue reports whether the server needs leases from other servers.
 func (l *Leases) IsRenewalOverdue() bool { return time.Since(l.getEtcdLeaseTime()) >= fallbackAge }
 

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -49,6 +50,18 @@ func (c *CommandStore) DeleteRaid(ctx context.Context, stream string) error {
 		return fmt.Errorf("delete raid of stream %q: %w", stream, err)
 	}
 	return nil
+}
+
+// ListRaids returns all raids, by source stream. The read is linearizable.
+func (c *CommandStore) ListRaids(ctx context.Context) (map[string]api.Raid, error) {
+	entries, _, err := c.etcd.ListPrefix(ctx, store.RaidPrefix)
+	raids := make(map[string]api.Raid, len(entries))
+	for _, entry := range entries {
+		if raid, err := store.DecodeValue[api.Raid](entry.Key, entry.Value); err == nil { // WatchRaids logs the others.
+			raids[strings.TrimPrefix(string(entry.Key), store.RaidPrefix)] = raid
+		}
+	}
+	return raids, err
 }
 
 // WatchRaids calls observe with all raids, by source stream, after each change until ctx ends.

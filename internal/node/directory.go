@@ -53,7 +53,9 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 		ReportFetch: fetchReporter.ReportFetch, ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
 		MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
-	guard := &access.Guard{Self: m.self.ID, Policies: policySource{m}, Signer: m.signer}
+	leases := access.NewLeases(nil)
+	m.addServices(func(ctx context.Context) error { leases.RenewFromEtcd(ctx, m.metadata.ConfirmAccessPolicy); return nil })
+	guard := &access.Guard{Self: m.self.ID, Policies: policySource{m}, HasCurrentPolicies: leases.HasEtcdLease, Signer: m.signer}
 	mux := newMux(access.Options{Viewers: guard, AdminToken: files.adminToken, ReadToken: files.readToken}, m.Metrics, func() error { return cmp.Or(m.checkPublicCertificate(), service.CheckReachability()) })
 	hls.RegisterSteering(mux, m.metadata, m.signer, service.DescribeAudience)
 	service.RegisterRoutes(mux)
@@ -69,7 +71,10 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	m.addEventServices(mux, settings.WebhookURLs, files.webhookSigner)
 	m.addServices(service.Run, adminService.RunRanking, m.metadata.RunGarbageCollection)
 	m.monitorEtcdAlarm()
-	m.waitUntilReady = service.WaitUntilReady
+	m.waitUntilReady = func(ctx context.Context) {
+		service.WaitUntilReady(ctx)
+		leases.WaitForFirstRenewal(ctx)
+	}
 	return m.runServices(ctx, admin.ConfirmCallers(mux), func(ctx context.Context) error {
 		m.finishRequests(ctx, maxFinishTime)
 		return nil

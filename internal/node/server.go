@@ -198,6 +198,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 			return raids.Run(ctx, s.delivery.ListSelectors, s.playback.PrepareJoin)
 		},
 		func(ctx context.Context) error { s.metadata.WatchRaids(ctx, raids.SetRaids); return nil },
+		func(ctx context.Context) error {
+			return raids.ConfirmRaids(ctx, s.leases.IsRenewalOverdue, s.metadata.ListRaids)
+		},
 	)
 	s.followTakedowns(settings.DataDir)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)

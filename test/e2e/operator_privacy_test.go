@@ -29,8 +29,10 @@ func startPartlyPrivateCluster(t *testing.T, binaryPath string) (c *testcluster.
 func checkUnsignedRequestsFail(t *testing.T, c *testcluster.Cluster, id string) {
 	t.Helper()
 	for _, path := range []string{"/v1/streams/paid-1/live", "/v1/streams/PAID-1/segments/1", "/hls/paid-1/index.m3u8", "/hls/paid-1/rewind.m3u8"} {
-		if response, _ := fetchURL(t, c.GetNode(id).URL+path); response.StatusCode != http.StatusForbidden {
-			t.Fatalf("unsigned %s at %s = %d, expected 403", path, id, response.StatusCode)
+		response, body := fetchURL(t, c.GetNode(id).URL+path)
+		isUnconfirmed := response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, "is still private")
+		if response.StatusCode != http.StatusForbidden && !isUnconfirmed {
+			t.Fatalf("unsigned %s at %s = %d %s, expected 403, or without a lease the 503 of a private stream", path, id, response.StatusCode, body)
 		}
 	}
 }

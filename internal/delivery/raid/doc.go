@@ -14,6 +14,6 @@
 //
 // A server that starts, or gains its first viewer, during the countdown starts the copy within 0.5 s. It withdraws the
 // raid's headers while the target has had no freshness proof for 4.5 s. A viewer that joins the source after its
-// instant stays there, but for 30 s the raid still reaches one that resumes. A server without etcd keeps the raids that
-// it knows, and misses announcements and cancellations.
+// instant stays there, but for 30 s the raid still reaches one that resumes. A server without etcd may miss a
+// cancellation, so it withdraws the headers within 5 s, until it has compared its raids with etcd's.
 package raid

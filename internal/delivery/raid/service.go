@@ -19,6 +19,8 @@ type Service struct {
 	hub     *replica.Hub
 	raids   atomic.Pointer[map[string]api.Raid] // By source stream.
 	changed chan struct{}
+	// confirmedAt is nil until ConfirmRaids runs.
+	confirmedAt atomic.Pointer[time.Time]
 	// prefetches maps the cluster.ReplicaKey of a target to its *prefetch. Only Run modifies it.
 	prefetches sync.Map
 }
@@ -51,7 +53,7 @@ type Notice api.Raid
 func (s *Service) GetNotice(stream string, viewerID uint64, enteredAt time.Time) Notice {
 	raid, found := s.getRaids()[stream]
 	raid.SwitchAt = raid.SwitchAt.Add(raid.ComputeSwitchOffset(viewerID))
-	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) {
+	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) || !s.isConfirmed() {
 		return Notice{}
 	}
 	if target, found := s.prefetches.Load(cluster.FormatReplicaKey(raid.To, "")); found && target.(*prefetch).isUnavailable(time.Now()) {

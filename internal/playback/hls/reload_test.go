@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/accesstest"
+	"bitlark.example/bitlark/internal/access/signature"
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -78,6 +79,25 @@ func TestHeldReloadIsRefusedOnceItsStreamIsPrivate(t *testing.T) {
 			defer time.AfterFunc(7*time.Second, func() { f.saveSegments(1, nil) }).Stop()
 			if f.mux.ServeHTTP(response, request); response.Code != http.StatusForbidden {
 				t.Errorf("response to the query %q = %d %q after %v, expected 403", query, response.Code, response.Body, time.Since(sentAt))
+			}
+		})
+	}
+}
+
+func TestHeldReloadIsNotRedirectedWithAnExpiredSignature(t *testing.T) {
+	for lifetime, expected := range map[time.Duration]int{2 * time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusTemporaryRedirect} {
+		synctest.Test(t, func(t *testing.T) {
+			f, policies := newFixture(t), new(accesstest.Policies)
+			f.saveSegments(3, setDuration(8*time.Second))
+			target := f.joinStream(t, "index.m3u8") + "?_HLS_msn=4&signature=" +
+				signature.CreateSignature([]byte(accesstest.PlaybackSecret), "show", time.Now().Add(lifetime))
+			policies.MergePolicy("show", access.Policy{Access: 1})
+			f.service.options.CheckHeldRequest = (&access.Guard{Policies: policies}).CheckHeldRequest
+			time.AfterFunc(5*time.Second, func() {
+				f.changeState(func() { f.openErrors = []error{&delivery.Redirect{Target: f.members[1], Token: f.SignToken()}} })
+			})
+			if response := f.sendGet(target); response.Code != expected {
+				t.Errorf("with a signature for %v the response is %d %q, expected %d", lifetime, response.Code, response.Body, expected)
 			}
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/media/vod"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -99,6 +100,7 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 			s.catalog.markSeen(path)
 		}
 	}
+	err = s.checkRedirectSignature(request, path.stream, directive, err)
 	if resource == resourceSegment && s.options.ReportFetch != nil {
 		s.options.ReportFetch(path.stream, parsed.number, err)
 	}
@@ -119,6 +121,20 @@ func (s *Service) writeSessionFile(writer http.ResponseWriter, request *http.Req
 		return path.buildPath(file)
 	})
 	return true
+}
+
+// checkRedirectSignature replaces the redirect of a held request by a 503 if its signature is about to expire. A browser would follow
+// it without the page's script, whereas a retry has the renewed signature.
+func (s *Service) checkRedirectSignature(request *http.Request, stream string, directive reloadDirective, err error) error {
+	_, isRedirect := errors.AsType[*delivery.Redirect](err)
+	if !isRedirect || directive.receivedAt.IsZero() || s.options.CheckHeldRequest == nil {
+		return err
+	}
+	if s.options.CheckHeldRequest(request, stream, time.Now().Add(timeouts.HeaderDeadline)) == nil {
+		return err
+	}
+	return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+		"the signature would not outlast a redirect, so repeat the request with a current one").WithRetryAfter(time.Second)
 }
 
 func (s *Service) handleLeave(writer http.ResponseWriter, request *http.Request) {
