@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // irregularInput changes 24 s of both tracks, with frames of 40 ms and a keyframe every 2 s. It omits frame by returning false.
@@ -105,6 +106,21 @@ func TestIrregularTrackCostsNoFrameOfTheOther(t *testing.T) {
 		if actual := cutIrregularInput(t, test.change); actual != test.expected {
 			t.Errorf("%s: result = %+v, expected %+v", name, actual, test.expected)
 		}
+	}
+}
+
+// hls.js stops where a video track appears, which has a discontinuity.
+func TestVideoAfterTenSecondsOfAudioIsPlayable(t *testing.T) {
+	for start, expectedCount := range map[time.Duration]int{0: 200, 3 * time.Second: 275} {
+		result := cutIrregularInput(t, func(_ *Group, frame *elementary.Frame, isVideo bool, at time.Duration) bool {
+			frame.IsKeyframe = !isVideo || at == 0 || (at == 16*time.Second && start == 0)
+			return !isVideo || at < start || at >= 16*time.Second
+		})
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if result.pictureCount < expectedCount || strings.Contains(result.segments, "!") {
+				t.Errorf("result = %+v, expected %d pictures and no discontinuity", result, expectedCount)
+			}
+		})
 	}
 }
 
