@@ -127,6 +127,9 @@ func (r *Requests) RecordRequest(phases Phases, host int, kind Kind, request Req
 	if !found {
 		return
 	}
+	for kind == KindRaidJoin && index > 0 && !slices.Contains(phases[index].kinds, kind) { // Another event does not end a raid.
+		index--
+	}
 	phase, group := phases[index], r.getGroup(index, kind)
 	report.RecordLatency(request.Latency, &group.Latency)
 	isLateFailure := (kind == KindResume || kind == KindRetriedUpload) && request.StartedAt > phase.From+faultEffectTime
