@@ -126,6 +126,21 @@ func TestServerMayServeInAFenceOnceEveryFormerServerHasReported(t *testing.T) {
 	checkMissingServers(t, etcd, "a", "empty") // The removal counts for the restore, and the reports do not.
 }
 
+// The backup of another cluster names no server that a node knows. Any other may be the only evidence of server "stopped".
+func TestRepeatedRestoreAwaitsNoServerOfAForeignBackup(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ replaced, expected []cluster.NodeID }{
+		{[]cluster.NodeID{"foreign"}, []cluster.NodeID{"a", "b", "c"}},
+		{[]cluster.NodeID{"b", "stopped"}, []cluster.NodeID{"a", "b", "c", "stopped"}},
+	} {
+		etcd := requestRestore(t, test.replaced...)
+		reportServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "b"}})
+		backup := metadata.Backup{Version: store.FormatVersion, Servers: []cluster.NodeID{"c"}}
+		requireSuccess(t, openMaintenance(t, etcd).RequestRestore(t.Context(), time.Now(), backup))
+		checkMissingServers(t, etcd, test.expected...)
+	}
+}
+
 // Another volume may have run meanwhile, with later records on server "a" and with a new server "b".
 func TestColdStartDiscardsTheReportsAndRemovalsOfARestore(t *testing.T) {
 	t.Parallel()

@@ -15,9 +15,12 @@ import (
 )
 
 const (
-	// formerServerPrefix has the key ID/ADDRESS for each peer address, or "", that anyone knows of a former server.
+	// formerServerPrefix has the key ID/ADDRESS for each peer address, or "", that a node or etcd knows of a former server.
 	// Nothing shows which address is the newest: a backup and a data-dir can both be old. The keys outlast a round.
 	formerServerPrefix = KeyPrefix + "former/"
+	// backupServerPrefix has the key REQUEST/ID/ADDRESS for each server of a request's backup, which may be that of another cluster.
+	// Those keys outlast their request only with the key REQUEST, which states that a node has named one of them too.
+	backupServerPrefix = KeyPrefix + "backup-servers/"
 	roundPrefix        = KeyPrefix + "round/"
 	// UnknownServers is missing until a backup or a node has supplied a list of the servers from before the loss.
 	UnknownServers cluster.NodeID = "unknown-servers"
@@ -46,7 +49,56 @@ func NewServerAddresses(ids []cluster.NodeID, addresses map[cluster.NodeID]strin
 }
 
 func getFormerServerKey(id cluster.NodeID, address string) string {
-	return formerServerPrefix + string(id) + "/" + address
+	return getServerKey(formerServerPrefix, id, address)
+}
+
+func getServerKey(prefix string, id cluster.NodeID, address string) string {
+	return prefix + string(id) + "/" + address
+}
+
+// buildBackupWrites returns the writes that store s as the servers of the backup of request restoreID.
+func (s ServerAddresses) buildBackupWrites(restoreID string) (writes []clientv3.Op) {
+	for id, addresses := range s {
+		for _, address := range addresses {
+			writes = append(writes, newMarkWrite(getServerKey(backupServerPrefix+restoreID+"/", id, address)))
+		}
+	}
+	return writes
+}
+
+// buildEvidenceWrites returns the writes by which s outlasts the request restoreID. They include none whose key isStored.
+func (s ServerAddresses) buildEvidenceWrites(restoreID string, isStored map[string]bool) (writes []clientv3.Op) {
+	for id, addresses := range s {
+		for _, address := range addresses {
+			key := getFormerServerKey(id, address)
+			if !isStored[key] && isStored[getServerKey(backupServerPrefix+restoreID+"/", id, address)] {
+				key = backupServerPrefix + restoreID
+			}
+			if !isStored[key] {
+				writes, isStored[key] = append(writes, newMarkWrite(key)), true
+			}
+		}
+	}
+	return writes
+}
+
+// addStoredServers adds the former servers among the keys that isStored, while restoreID is the current request.
+func (s ServerAddresses) addStoredServers(restoreID string, isStored map[string]bool) {
+	for key := range isStored {
+		suffix, isFormer := strings.CutPrefix(key, formerServerPrefix)
+		if backupKey, isOfBackup := strings.CutPrefix(key, backupServerPrefix); isOfBackup {
+			var requestID string
+			requestID, suffix, isFormer = strings.Cut(backupKey, "/")
+			isFormer = isFormer && (requestID == restoreID || isStored[backupServerPrefix+requestID])
+		}
+		if id, address, _ := strings.Cut(suffix, "/"); isFormer {
+			s.AddServer(cluster.NodeID(id), address)
+		}
+	}
+}
+
+func newMarkWrite(key string) clientv3.Op {
+	return store.NewConditionalWrite(key, 0, clientv3.OpPut(key, ""))
 }
 
 // getMissingKey returns the key that exists while the former server id has neither reported in r nor been removed.
@@ -72,29 +124,22 @@ func (m *machine) commitInFence(ctx context.Context, current round, writes ...cl
 // addFormerServers stores servers, and marks each stored server as missing in current unless it has reported or been removed.
 // It omits the writes that etcd has, or each server would cause one for every other. It adds the stored servers to servers.
 func (m *machine) addFormerServers(ctx context.Context, current round, servers ServerAddresses) error {
-	isStored := make(map[string]bool)
 	stored, err := m.etcd.CommitUnverified(ctx, clientv3.OpGet(formerServerPrefix, clientv3.WithPrefix()),
+		clientv3.OpGet(backupServerPrefix, clientv3.WithPrefix()),
 		clientv3.OpGet(roundPrefix+current.GetRoundID()+"/", clientv3.WithPrefix()),
 		clientv3.OpGet(store.RemovalPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(current.getRemovalHorizon()+1)))
 	if err != nil {
 		return fmt.Errorf("list the former servers: %w", err)
 	}
+	isStored := make(map[string]bool)
 	for _, response := range stored.Responses {
 		for _, entry := range response.GetResponseRange().Kvs {
 			isStored[string(entry.Key)] = true
-			if suffix, isFormer := strings.CutPrefix(string(entry.Key), formerServerPrefix); isFormer {
-				id, address, _ := strings.Cut(suffix, "/")
-				servers.AddServer(cluster.NodeID(id), address)
-			}
 		}
 	}
-	var writes []clientv3.Op
-	for id, addresses := range servers {
-		for _, address := range addresses {
-			if key := getFormerServerKey(id, address); !isStored[key] {
-				writes = append(writes, store.NewConditionalWrite(key, 0, clientv3.OpPut(key, "")))
-			}
-		}
+	writes := servers.buildEvidenceWrites(current.request.ID, isStored)
+	servers.addStoredServers(current.request.ID, isStored)
+	for id := range servers {
 		missingKey, reportKey, removalKey := current.getMissingKey(id), current.getReportKey(id), store.RemovalPrefix+string(id)
 		isRemoved := isStored[removalKey] && id != m.self.ID // A running server has returned since its removal.
 		if !isStored[missingKey] && !isStored[reportKey] && !isRemoved {

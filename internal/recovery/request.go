@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -100,10 +99,11 @@ func (m *machine) storeRestoreRequest(ctx context.Context, request restoreReques
 		return store.ErrGenerationChanged
 	}
 	// The servers precede the request, so that no report can complete its round without them.
-	if err := m.addRegisteredServers(ctx, current, maps.Clone(servers)); err != nil {
+	if err := m.addRegisteredServers(ctx, current, make(ServerAddresses)); err != nil {
 		return err
 	}
-	if err := m.commitInFence(ctx, current, buildLargeValueWrites(getBackupPrefix(request.ID), backup)...); err != nil {
+	writes := append(servers.buildBackupWrites(request.ID), buildLargeValueWrites(getBackupPrefix(request.ID), backup)...)
+	if err := m.commitInFence(ctx, current, writes...); err != nil {
 		return err
 	}
 	write := clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{clientv3.OpPut(restoreRequestKey, store.EncodeValue(request))}, nil)
