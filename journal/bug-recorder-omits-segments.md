@@ -10,6 +10,7 @@
 | A proxy's 404 started the archive afresh | minio-go invents `NoSuchKey` for any 404 | Only an S3 error document counts, and only a success with an ETag |
 | A transient error advised deleting the index | One message for all errors | Only an absent or malformed playlist gets that advice |
 | Audio that began in a later segment stopped hls.js, and ffmpeg dropped it | Only the container was compared | A change of tracks begins a recording |
+| ffmpeg decoded 300 of 360 frames of two MP4 broadcasts with the same tracks. The check of these fixes showed that | It omits frames after a restart of the timestamps | That begins a recording too |
 | The first segments of a new cluster were omitted | It was detected only while its numbers were lower | A stored number with another date shows it too |
 
 The exit status is now 0 only if no gap remains and the end is known. A recorder that is stopped polls once more, for up to 10 s.
@@ -34,5 +35,8 @@ AWS documents both conditions for PutObject. SeaweedFS 4.18 honors them, which t
 **A wrong guess.** At first only segments inside a gap marker were inserted. With a store that ignores conditions, a late write then truncated an earlier recording for good, which `TestLateWriteTruncatesNoRecording` showed.
 
 **Cost.** A closed gap takes two writes of the playlist. A show whose tracks change has several recordings, and the index plays the last. In MP4 that includes a new resolution, because ffmpeg ignores a second `moov` box.
+
+**Measured.** One run of four streams on real processes had two kills, a pause, a partition and an empty disk of holders, a restore of etcd, and two kills of the recorder.
+All 410 acknowledged segments were recorded without a marker, and four clips of its first 70 s exited with 0.
 
 **Tests.** `TestRecordClipIsWholeOrFails` and the others of `internal/archive`.

@@ -11,6 +11,6 @@
 //  3. A playlist or the index replaces only the version from which it is derived.
 //  4. An entry has a gap marker unless evidence shows that no segment precedes it directly which the archive lacks.
 //  5. No segment waits for another. One that appears in a gap is inserted, and the marker shrinks once that is durable.
-//  6. The segments of a recording have the container and the tracks of its first one.
+//  6. The segments of a recording have the container and the tracks of its first one. In MP4 their timestamps ascend.
 //  7. The local clock only measures durations. Dates are those of the cluster, if it has answered.
 package archive

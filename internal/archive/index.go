@@ -137,7 +137,7 @@ func (x *archiveIndex) closeRecordings(number uint64) {
 // addSegment adds listed, whose entry is entry, to the recording of its predecessor or successor, or else to a new one.
 func (x *archiveIndex) addSegment(ctx context.Context, listed client.WindowSegment, entry vod.Entry, body []byte) error {
 	tracks := media.ListTracks(body)
-	target, err := x.findRecording(ctx, entry, tracks)
+	target, err := x.findRecording(ctx, entry, tracks, body)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (x *archiveIndex) addSegment(ctx context.Context, listed client.WindowSegme
 }
 
 // findRecording returns nil if entry needs a new recording.
-func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, tracks media.TrackList) (*recording, error) {
+func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, tracks media.TrackList, body []byte) (*recording, error) {
 	previous, next := x.findNeighbors(getNumber(entry))
 	for _, neighbor := range []*recording{previous.recording, next.recording} {
 		if neighbor == nil {
@@ -172,8 +172,11 @@ func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, track
 		if err := neighbor.readTracks(ctx); err != nil {
 			return nil, err
 		}
-		if neighbor.canAdd(entry, tracks) {
-			return neighbor, nil
+		if !neighbor.canAdd(entry, tracks) {
+			continue
+		}
+		if isAscending, err := neighbor.keepsTimestampsAscending(ctx, entry, body); isAscending || err != nil {
+			return neighbor, err
 		}
 	}
 	return nil, nil

@@ -380,24 +380,29 @@ func TestOnlyAnAbsentOrMalformedPlaylistAdvisesADeletion(t *testing.T) {
 	})
 }
 
-func TestRecorderBeginsARecordingWhereTheTracksChange(t *testing.T) {
+func TestRecorderBeginsARecordingWhereTheTracksChangeOrMP4TimestampsRestart(t *testing.T) {
 	for contentType, container := range map[string]string{
-		media.ContentTypeMPEGTS: "-f mpegts", media.ContentTypeMP4: "-f mp4 -movflags frag_keyframe+delay_moov",
+		media.ContentTypeMPEGTS: "-f mpegts", media.ContentTypeMP4: "-f mp4 -movflags frag_keyframe+delay_moov+frag_discont",
 	} {
 		encodeSegment := func(options string) []byte {
 			return mediatest.RunFFmpeg(t, nil, strings.Fields(
 				"-v error -f lavfi -i testsrc2=size=64x36 -f lavfi -i sine -t 0.2 -c:v libx264 "+options+" "+container+" -")...)
 		}
-		silent, full := encodeSegment("-an"), encodeSegment("-c:a aac")
+		silent, full, later := encodeSegment("-an"), encodeSegment("-c:a aac"), encodeSegment("-c:a aac -output_ts_offset 9")
 		runWithFixture(t, container, func(f *fixture) {
-			f.bodies = map[uint64][]byte{1: silent, 2: silent, 3: full, 4: full, 5: full, 6: silent}
+			f.bodies = map[uint64][]byte{1: silent, 2: silent, 3: full, 4: full, 5: later, 6: full, 7: silent}
 			f.scheduleBroadcast(0, 0, 1, 4, contentType)
 			f.scheduleBroadcast(10*time.Second, 4, 5, 5, contentType)
 			f.scheduleBroadcast(20*time.Second, 5, 6, 6, contentType)
+			f.scheduleBroadcast(24*time.Second, 6, 7, 7, contentType)
 			for range 8 { // Each process reads the tracks from the store.
 				f.runRecorder(4*time.Second, "")
 			}
-			f.checkArchive("1-2 | 3-4 5-5 | 6-6")
+			if contentType == media.ContentTypeMP4 {
+				f.checkArchive("1-2 | 3-4 5-5 | 6-6 | 7-7")
+			} else {
+				f.checkArchive("1-2 | 3-4 5-5 6-6 | 7-7")
+			}
 		})
 	}
 }

@@ -29,6 +29,8 @@ const (
 	maxGapDuration = time.Hour
 	// maxSampleInterval exceeds the time between two packets of a track that has not stopped.
 	maxSampleInterval = time.Second
+	// maxOverlap of two segments is an error in the duration of the last frame, and no restart of the timestamps.
+	maxOverlap = 100 * time.Millisecond
 )
 
 // errUnusable marks a playlist that the store has reported as absent, or that is malformed.
@@ -80,12 +82,47 @@ func (r *recording) readTracks(ctx context.Context) error {
 	if r.tracks != nil {
 		return nil
 	}
-	content, _, err := r.store.ReadFile(ctx, r.getPath(cmp.Or(r.entries[0].MapURI, r.entries[0].URI)))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	content, err := r.readMedia(ctx, cmp.Or(r.entries[0].MapURI, r.entries[0].URI))
+	if err == nil {
+		r.tracks = selectSampledTracks(media.ListTracks(content))
 	}
-	r.tracks = selectSampledTracks(media.ListTracks(content))
-	return nil
+	return err
+}
+
+// readMedia returns no content for a file that has been deleted.
+func (r *recording) readMedia(ctx context.Context, file string) ([]byte, error) {
+	content, _, err := r.store.ReadFile(ctx, r.getPath(file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// keepsTimestampsAscending reports whether body, the segment of entry, overlaps none of its neighbors in r. It compares only
+// MP4, of which ffmpeg omits frames after a restart of the timestamps.
+func (r *recording) keepsTimestampsAscending(ctx context.Context, entry vod.Entry, body []byte) (bool, error) {
+	index, isStored := r.findIndex(getNumber(entry))
+	initialization, fragments, isMP4 := media.SplitMP4(body)
+	if !isMP4 || isStored || index == len(r.entries) && !entry.Discontinuity && entry.Gap == "" {
+		return true, nil
+	}
+	added, addedErr := media.MeasureMP4(initialization, fragments)
+	for neighborIndex := max(index-1, 0); neighborIndex <= min(index, len(r.entries)-1); neighborIndex++ {
+		content, err := r.readMedia(ctx, r.entries[neighborIndex].URI)
+		if err != nil {
+			return false, err
+		}
+		_, fragments, _ := media.SplitMP4(content)
+		neighbor, neighborErr := media.MeasureMP4(initialization, fragments)
+		first, second := neighbor, added
+		if neighborIndex == index {
+			first, second = added, neighbor
+		}
+		if addedErr == nil && neighborErr == nil && second.Start < first.Start+first.Duration-maxOverlap {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func selectSampledTracks(tracks media.TrackList) media.TrackList {
