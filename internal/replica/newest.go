@@ -50,6 +50,9 @@ func (r *Replica) QueryNewestNumber(since time.Time) (number uint64, answered <-
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.query.answeredAt.Before(since) {
+		if r.isTakenDown(r.query.number) { // That segment never arrives.
+			return 0, nil
+		}
 		return r.query.number, nil
 	}
 	if r.query.answered == nil {

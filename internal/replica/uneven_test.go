@@ -45,6 +45,16 @@ func TestProofOfAStartingBroadcastNeedsNoExpiredSegment(t *testing.T) {
 	})
 }
 
+func TestQueryNamesNoSegmentThatIsTakenDown(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		r := c.startReplica("a", "owner")
+		time.Sleep(proofInterval)
+		c.hubs["a"].ApplyTakedown(testStream, c.getLocation().Epoch, 1)
+		number, _ := r.QueryNewestNumber(time.Time{})
+		assertEqual(t, "newest number", number, 0)
+	})
+}
+
 // lowRenditionWindow has abandoned each number in the default rendition.
 type lowRenditionWindow struct{}
 
