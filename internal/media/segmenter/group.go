@@ -134,11 +134,13 @@ func (g *Group) WriteFrame(frame elementary.Frame) error {
 		return g.renditions[0].WriteFrame(frame)
 	}
 	frame = cloneFrame(frame)
+	previousVideo := max(g.clock.newestVideo, firstOutputTime)
 	g.clock.convertFrame(&frame, g.options.reportWarning)
 	track := frame.GetTrack()
 	g.schedule.startSchedule(frame.PTS, g.options)
 	for _, r := range g.renditions {
-		r.options.PrefersMP4 = r.options.PrefersMP4 || needsMP4(frame.Format) // Players cannot switch between containers.
+		r.seenAt += max(g.clock.newestVideo-previousVideo-maxTimestampStep, 0) // A pause of all video is no stop of one track.
+		r.options.PrefersMP4 = r.options.PrefersMP4 || needsMP4(frame.Format)  // Players cannot switch between containers.
 		if track == g.sharedAudio && r.track.IsVideo {
 			if r.audio.addFrame(frame); r.audio.isFull(g.options) {
 				r.audio.takeFrame() // Its video has stopped.

@@ -123,6 +123,7 @@ func TestRenditionsShareTheirCuts(t *testing.T) {
 		"stop":                             {[]generatedTrack{{}, {end: 5 * second}, audio}, 0, []string{regular, "0:2 1:2 2:1"}},
 		"stop and resume":                  {[]generatedTrack{{}, {stopAt: 4 * second, resumeAt: 9 * second}, audio}, 0, []string{regular, "0:2 1:2 !5:2 6:2 7:2"}},
 		"long stop":                        {[]generatedTrack{{}, {stopAt: second, resumeAt: 14 * second}, {isAudio: true, frameDuration: second / 40}}, 0, []string{regular, "0:1 !7:2"}},
+		"pause of all":                     {[]generatedTrack{{stopAt: 3 * second, resumeAt: 8 * second}, {stopAt: 3 * second, resumeAt: 8 * second}, audio}, 0, slices.Repeat([]string{"0:2 1:6 2:2 3:2 4:2 5:2"}, 2)},
 		"late start":                       {[]generatedTrack{{}, {resumeAt: 5 * second}, audio}, 0, []string{regular, "3:2 4:2 5:2 6:2 7:2"}},
 		"new format of one":                {[]generatedTrack{{}, {newFormatAt: 5 * second}, audio}, 0, []string{regular, "0:2 1:2 2:1 !3:3 4:2 5:2 6:2 7:2"}},
 		"timestamps that fall":             {[]generatedTrack{{}, {lag: second / 5}, audio, audio}, 8 * second, slices.Repeat([]string{"0:2 1:2 2:2 3:2 !4:2 5:2 6:2 7:2"}, 3)},
