@@ -9,6 +9,6 @@ The viewer still had its slot at the source. The record has no reason for the re
 
 **Fix.** A target that cannot serve a moved viewer, and has not yet answered it, redirects it to the source. That cancels the move, as after a failed connection.
 
-**Test.** `TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack`.
+**Tests.** `TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack`, and `TestResumeAtTheTargetOfAMoveIsNotSentBack` for a viewer whose source has failed.
 
 **Cost.** If the source is stale too, the viewer has one more redirect.

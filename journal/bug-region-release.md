@@ -12,10 +12,11 @@
 
 **Fix.** Admitted viewers are spread from 2.5 to 4.5 s, and joins are still redirected at once. A server measures the queue (`replica.Hub.GetQueueDelay`). Behind one, it counts the hold from the previous response,
 spreads the rest of an evacuation over 6 s more, and moves no viewer back to its region. Its refusals for a stale replica have `"general": true`, after which the Go viewer stays, for four refusals at first.
+A budget lets at most an eighth of a server's viewers leave stale replicas at one instant.
 [The measurements](packet-queue-recovery.md) have each step.
 
 **Tests.** `TestPartitionedRegionSpreadsTheReleaseOfItsViewers`, `TestHoldBehindAQueueCountsFromThePreviousResponse`, `TestServerThatSharesTheCauseOfItsStaleReplicaKeepsItsViewers`,
-`TestViewersReturnToTheirRegionOnlyWithoutAQueue`, `TestViewerRepeatsAGeneralRefusalAtItsServer` and `TestQueueDelayShowsAQueueButNoFailure`.
+`TestStaleReplicaRedirectsOnlyABudgetOfViewersAtOnce`, `TestViewersReturnToTheirRegionOnlyWithoutAQueue`, `TestViewerRepeatsAGeneralRefusalAtItsServer` and `TestQueueDelayShowsAQueueButNoFailure`.
 `TestPartitionedServerSendsItsViewersToTheirStandby` required the release at exactly 2.5 s, and now accepts the spread.
 
 **Cost.** A partitioned server's viewers leave 1 s later on average, and up to 2 s. Behind a queue some get a refusal, and leave up to 6 s later still. If only one server is congested or saturated, its viewers leave after four refusals instead of two.
