@@ -57,8 +57,9 @@
 // above that one, or with only the newest for a new replica. So a start takes one round trip on open connections, and a
 // source change skips nothing. If the connection has carried no segment yet, the source repeats the newest one, so that
 // the next does not wait for TCP slow start. A subscription that arrives before the command that starts its source
-// waits startWaitTimeout for it. While the link has a backlog, the answer has only the newest segment, or none. An HLS join at a starting replica sends a prefetch along the chain of sources, so the
-// two segments before the newest arrive with it. A command that starts a replica for a redirected player does so too.
+// waits startWaitTimeout for it. While the link has a backlog, the answer has only the newest segment, or none. An HLS
+// join at a starting replica sends a prefetch along the chain of sources, so the two segments before the newest arrive
+// with it. A command that starts a replica for a redirected player does so too.
 //
 // A status carries the proof and, when they change, the stream's location (epoch, owner, backup, bitrate) and the
 // sender's chain of sources. Replicas therefore know the current origins while every directory is down. An origin that

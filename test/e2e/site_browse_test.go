@@ -185,7 +185,7 @@ func TestUsageNamesEachServerWhoseShareMayBeLost(t *testing.T) {
 	testwait.WaitUntil(t, progressTimeout, func() error {
 		usage, err := c.Admin.GetUsage(t.Context(), failedAt)
 		if expected := ids[:3]; !usage.Incomplete || !slices.Equal(usage.LostServers, expected) || usage.MissingServers != nil {
-			return fmt.Errorf("usage = %+v, %v; expected an incomplete minute with the lost servers %v", usage, err, expected)
+			return errors.Join(err, fmt.Errorf("usage = %+v, expected an incomplete minute with the lost servers %v", usage, expected))
 		}
 		return nil
 	})
