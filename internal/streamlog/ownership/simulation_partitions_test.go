@@ -222,8 +222,8 @@ func TestRemovalOfBothHoldersReplacesTheVotes(t *testing.T) {
 		s.crashProcess(time.Hour)
 	}
 	sim.broadcasters[0].side = replacements
-	if sim.runFor(time.Minute); sim.reasonCounts[ownership.ReasonForcedFailover] > 0 || len(sim.record.Voters) > 0 {
-		t.Fatalf("record = %+v, expected no voters and no forced failover", sim.record)
+	if sim.runFor(time.Minute); sim.reasonCounts[ownership.ReasonForcedFailover] > 0 || len(sim.record.Voters) >= sim.record.ForcedFailoverQuorum {
+		t.Fatalf("record = %+v, expected fewer voters than a quorum and no forced failover", sim.record)
 	}
 	sim.roster = cluster.NewRoster([]cluster.Member{replacements[0].member, replacements[1].member})
 	if sim.expectNewBroadcast(replacements); sim.violation != nil {

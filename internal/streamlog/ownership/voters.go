@@ -46,7 +46,7 @@ func countForcedFailoverQuorum(voterCount int) int {
 // selectVoters returns running servers other than the holders, at most one of each failure domain. The pair's quorum
 // therefore outlasts the loss of any domain. At least half of the voters are outside the holders' regions and
 // domains if a pair could continue there, so the quorum for a forced failover outlasts the loss of those.
-// In a cluster of one domain, each server counts as a domain.
+// In a cluster of one domain, each server counts as a domain. Without such a server, the result is that of listFallbackVoter.
 func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (voters voterSet) {
 	owner, _ := roster.GetMember(ownerID)
 	backup, _ := roster.GetMember(backupID)
@@ -57,7 +57,11 @@ func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (vot
 	holderByDomain := map[string]cluster.NodeID{getDomain(backup): backupID, getDomain(owner): ownerID}
 	var independent, colocated []cluster.Member
 	isDomainUsed := make(map[string]bool)
-	for _, member := range rankVoterCandidates(roster, owner, backup) {
+	candidates := rankVoterCandidates(roster, owner, backup)
+	if len(candidates) == 0 {
+		candidates = listFallbackVoter(roster, ownerID, backupID)
+	}
+	for _, member := range candidates {
 		switch domain := getDomain(member); {
 		case isDomainUsed[domain]:
 		case holderByDomain[domain] == "":
@@ -86,6 +90,17 @@ func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (vot
 		}
 	}
 	return voters
+}
+
+// listFallbackVoter returns one server that is draining or has no lease, unless only the holders are registered. A pair
+// needs no vote of a single voter, but duplicates of both holders must wait for its vote or its removal.
+func listFallbackVoter(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (fallback []cluster.Member) {
+	for _, member := range roster.ListMembers(cluster.RoleServer, cluster.AllRegions) {
+		if member.ID != ownerID && member.ID != backupID && (fallback == nil || (member.Live && !fallback[0].Live)) {
+			fallback = []cluster.Member{member}
+		}
+	}
+	return fallback
 }
 
 // rankVoterCandidates returns the running servers near owner that are neither holders nor draining.
