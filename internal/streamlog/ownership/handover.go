@@ -75,6 +75,9 @@ func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 		return false
 	}
 	_, isUnreported := s.recoverer.findUnresolvedRange(func(r metadata.EpochRange) bool {
+		if s.isUnresolvable(r) {
+			return false
+		}
 		for key := range s.window.entries {
 			if key.epoch == r.Epoch && key.position >= r.First {
 				return true
@@ -83,4 +86,24 @@ func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 		return slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == self })
 	})
 	return !s.access.known || isUnreported || !s.isUnassigned() && s.isNamedIn(s.record)
+}
+
+// isUnresolvable reports whether no report of this server can ever change r. Its entries of r are then all of an earlier
+// generation and not known to be saved, and the other holder, which alone could know that, has been removed.
+func (s *stream) isUnresolvable(r metadata.EpochRange) bool {
+	for _, holder := range r.UnreportedHolders {
+		if _, isRegistered := s.node.membership.GetRoster().GetMember(holder.ID); isRegistered && holder.ID != s.node.self.ID {
+			return false
+		}
+	}
+	hasEntry := false
+	for key, stored := range s.window.entries {
+		if key.epoch == r.Epoch && key.position >= r.First {
+			if stored.saved || key.position > s.node.minNumber {
+				return false
+			}
+			hasEntry = true
+		}
+	}
+	return hasEntry && len(r.UnreportedHolders) > 1
 }
