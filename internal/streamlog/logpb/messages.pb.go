@@ -1857,7 +1857,9 @@ type Prepared struct {
 	TailEpoch    uint64 `protobuf:"varint,4,opt,name=tail_epoch,json=tailEpoch,proto3" json:"tail_epoch,omitempty"`
 	TailPosition uint64 `protobuf:"varint,5,opt,name=tail_position,json=tailPosition,proto3" json:"tail_position,omitempty"`
 	// Monotonic time since the start of the sender.
-	SentNanos     int64 `protobuf:"varint,6,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	SentNanos int64 `protobuf:"varint,6,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	// The sender's disk fails reads, so it becomes a holder only if no other server can.
+	HasReadFault  bool `protobuf:"varint,7,opt,name=has_read_fault,json=hasReadFault,proto3" json:"has_read_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1932,6 +1934,13 @@ func (x *Prepared) GetSentNanos() int64 {
 		return x.SentNanos
 	}
 	return 0
+}
+
+func (x *Prepared) GetHasReadFault() bool {
+	if x != nil {
+		return x.HasReadFault
+	}
+	return false
 }
 
 // Activate announces a swapped record. A receiver whose state has another state_id reads the
@@ -2907,7 +2916,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\aPrepare\x12+\n" +
 	"\x04tail\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\x04tail\x12$\n" +
 	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbb\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe1\x01\n" +
 	"\bPrepared\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x19\n" +
@@ -2916,7 +2925,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"tail_epoch\x18\x04 \x01(\x04R\ttailEpoch\x12#\n" +
 	"\rtail_position\x18\x05 \x01(\x04R\ftailPosition\x12\x1d\n" +
 	"\n" +
-	"sent_nanos\x18\x06 \x01(\x03R\tsentNanos\"\x89\x01\n" +
+	"sent_nanos\x18\x06 \x01(\x03R\tsentNanos\x12$\n" +
+	"\x0ehas_read_fault\x18\a \x01(\bR\fhasReadFault\"\x89\x01\n" +
 	"\bActivate\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +

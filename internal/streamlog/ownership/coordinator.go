@@ -17,6 +17,8 @@ type coordinator struct {
 	rebalanceAt  time.Time   // Zero until it is drawn.
 	votersDueAt  time.Time   // Zero unless the voters must be replaced soon.
 	votersTicket ticket
+	// nextReadFaultHandoverAt follows an attempt that has found no successor.
+	nextReadFaultHandoverAt time.Time
 }
 
 func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {
@@ -60,7 +62,7 @@ func (co *coordinator) findReason() Reason {
 		return s.recoverer.findRecoveryReason()
 	case s.role != roleNone && s.detector.hasPartnerFailed():
 		return ReasonFailover
-	case s.role != roleNone && (!s.node.canHold() || co.mustSucceedOwner()):
+	case co.mustHandOver():
 		return ReasonHandover
 	case s.sealReason == ReasonRetire || s.requests.findBroadcastChange() != nil || s.activity.isFinalEndDue():
 		return ReasonBroadcast
@@ -68,8 +70,15 @@ func (co *coordinator) findReason() Reason {
 		return ReasonResolve
 	case co.isRebalanceDue():
 		return ReasonRebalance
+	case co.isReadFaultHandoverDue():
+		return ReasonHandover
 	}
 	return reasonNone
+}
+
+// mustHandOver reports whether this holder needs a new epoch with any other holders.
+func (co *coordinator) mustHandOver() bool {
+	return co.stream.role != roleNone && (!co.stream.node.canHold() || co.mustSucceedOwner())
 }
 
 // mustSucceedOwner reports whether only this backup can start the epoch that its owner needs. After an outage
@@ -183,7 +192,7 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID { return s.rankBackupsWithinLinks(t.roster, ownerID) }
 	preferred := co.listPreferredHolders()
 	owners := append(slices.Clone(preferred), n.self.ID)
-	if !n.canHold() {
+	if !n.canHold() || n.hasReadFault() {
 		owners = append(owners, getRanking(n.self.ID)...)
 	}
 	owner = co.selectCandidate(owners, tail)

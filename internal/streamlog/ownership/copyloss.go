@@ -92,7 +92,7 @@ func (w *window) hasFailedCopy() bool {
 			return true
 		}
 	}
-	return !w.stream.node.disk.isHealthy(w.stream.node.now)
+	return !w.stream.node.disk.isHealthy(w.stream.node.now) || w.stream.node.hasReadFault()
 }
 
 // handleFormerStatus handles the answer of a server other than the partner.

@@ -62,6 +62,7 @@ func (p *participant) answerPrepares() {
 		isTailLost := !stored.isIntact() && pending.tail.position > s.window.expiredThrough
 		prepared := &logpb.Prepared{
 			Refused:      !s.node.canHold() || isTailLost,
+			HasReadFault: s.node.hasReadFault(),
 			BootId:       uint64(s.node.self.BootID),
 			StateId:      s.stateID,
 			TailEpoch:    pending.tail.epoch,

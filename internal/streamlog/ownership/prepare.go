@@ -25,6 +25,7 @@ type candidate struct {
 	// preparedNanos is the send time of its newest answer, on its own clock.
 	preparedNanos int64
 	refused       bool
+	hasReadFault  bool
 }
 
 // selectCandidate returns the best server of ranking that is prepared and stores tail, or nil. It
@@ -32,7 +33,7 @@ type candidate struct {
 func (co *coordinator) selectCandidate(ranking []cluster.NodeID, tail *unsavedEntry) *candidate {
 	s := co.stream
 	now := s.node.now
-	for _, id := range ranking {
+	for _, id := range co.demoteReadFaults(ranking) {
 		c := co.transition.openCandidate(id)
 		isPrepared := now.Sub(c.preparedAt) <= preparedLifetime
 		if isPrepared && (tail == nil || c.storedTail == tail.getKey() || s.recoverer.hasReportedTail(c, tail)) {
@@ -99,7 +100,7 @@ func (co *coordinator) handlePrepared(from cluster.NodeID, prepared *logpb.Prepa
 		return
 	}
 	c := co.transition.openCandidate(from)
-	c.refused, c.waitingSince = prepared.Refused, time.Time{}
+	c.refused, c.hasReadFault, c.waitingSince = prepared.Refused, prepared.HasReadFault, time.Time{}
 	if c.refused {
 		c.preparedAt = time.Time{}
 		return
