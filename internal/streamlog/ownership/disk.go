@@ -60,16 +60,27 @@ func (d *diskHealth) recordFailure(now time.Time, cause error) {
 
 // storeEntry starts the write of added, unless the window has an entry with its key that needs no body.
 func (w *window) storeEntry(added *entry, body []byte) {
+	n := w.stream.node
+	if reserved := w.reserveEntry(added); reserved != nil {
+		n.incoming.chargeBytes(int64(len(body)))
+		w.writeEntry(w.getLogKey(reserved.getKey()), reserved, body)
+	} else if existing := w.entries[added.getKey()]; existing.isWriting {
+		n.repairWrites.expediteWrite(existing)
+	}
+}
+
+// reserveEntry returns the entry of the window that the caller must write for added, or nil if that entry needs no body.
+func (w *window) reserveEntry(added *entry) *entry {
 	switch existing := w.entries[added.getKey()]; {
 	case !existing.needsBody():
-		return
+		return nil
 	case existing != nil:
 		added = existing
 	default:
 		w.addEntry(added)
 	}
 	added.isWriting = true
-	w.writeEntry(w.getLogKey(added.getKey()), added, body)
+	return added
 }
 
 func (w *window) writeEntry(key segmentlog.Key, added *entry, body []byte) {
@@ -93,6 +104,7 @@ func (n *Node) HandleWriteResult(now time.Time, key segmentlog.Key, err error) {
 	if key.Epoch == commitMarkerEpoch || s.appender.pending != nil && s.appender.pending.GetPosition() == key.Number {
 		s.appender.appendLag.writeTime += now.Sub(n.disk.writes[key])
 	}
+	n.repairWrites.completeWrite(key, now.Sub(n.disk.writes[key]), n.lacksCPU())
 	delete(n.disk.writes, key)
 	if err != nil {
 		n.disk.recordFailure(now, err)

@@ -22,10 +22,13 @@ type peer struct {
 	roundTrip decayingMax
 	// baseRoundTrip is the latest round trip, or the shortest during a repair from this peer, which may congest the path.
 	baseRoundTrip time.Duration
-	fetchedAt     time.Time // The last answer to a repair fetch.
-	repairRates   repairRates
-	bodySentAt    time.Time // The last segment that this server sent on the connection for saves.
-	disconnected  bool
+	// unloadedRoundTrip is the latest round trip, or the shortest while this server fetches from any source.
+	unloadedRoundTrip time.Duration
+	fetchSentAt       time.Time // The last repair fetch.
+	fetchedAt         time.Time // The last answer to a repair fetch.
+	repairRates       repairRates
+	bodySentAt        time.Time // The last segment that this server sent on the connection for saves.
+	disconnected      bool
 	// pendingFetchBytes has the estimated size of the answers that each repair connection owes. A fetch uses the
 	// connection with the least, so all pass TCP's slow start together, and a slow one gets fewer fetches.
 	pendingFetchBytes [RepairConnectionCount]int64
@@ -142,6 +145,7 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 	if p.repairRates.neededBps == 0 || p.baseRoundTrip == 0 || roundTrip < p.baseRoundTrip {
 		p.baseRoundTrip = roundTrip
 	}
+	n.incoming.observeRoundTrip(p, roundTrip)
 	for _, vote := range pong.Votes {
 		if s := n.findHeldStream(vote.Stream, vote.Epoch); s != nil {
 			s.detector.handlePairVote(sender, vote, sentAt)

@@ -173,7 +173,11 @@ func (c *interimCopy) advanceFetches() {
 	maps.DeleteFunc(c.fetchedSince, func(_ entryKey, startedAt time.Time) bool { // The next offer queues the key again.
 		return n.isFetchOverdue(fetch{source: c.source, startedAt: startedAt})
 	})
-	for len(c.queue) > 0 && len(c.fetchedSince) < maxFetchesPerStream && !n.now.Before(c.pausedUntil) {
+	fetchLimit := maxFetchesPerStream
+	if len(s.window.entries) == 0 { // An offer has no sizes, so the first answer gives the estimate.
+		fetchLimit = 1
+	}
+	for len(c.queue) > 0 && len(c.fetchedSince) < fetchLimit && !n.now.Before(c.pausedUntil) && n.canFetchFrom(c.source) {
 		key := c.queue[len(c.queue)-1]
 		c.queue = c.queue[:len(c.queue)-1]
 		if !c.fetchedSince[key].IsZero() || !c.needsEntry(key) {
@@ -183,6 +187,7 @@ func (c *interimCopy) advanceFetches() {
 			c.fetchedSince = make(map[entryKey]time.Time)
 		}
 		c.fetchedSince[key] = n.now
+		n.chargeFetch(c.source, int64(s.window.estimateEntrySize()))
 		rates := &n.openPeer(c.source).repairRates
 		request := &logpb.Fetch{
 			Epoch: key.epoch, Position: key.position, NeededBps: rates.neededBps, RequiredBps: rates.requiredBps,
@@ -202,7 +207,7 @@ func (c *interimCopy) handleFetched(from cluster.NodeID, answer *logpb.Fetched, 
 	if key := copied.getKey(); answer.Segment != nil && !c.fetchedSince[key].IsZero() && c.needsEntry(key) {
 		copied.savedAt = c.fetchedSince[key].Add(-time.Duration(answer.AgeNanos))
 		copied.holderEpoch = interimHolderEpoch
-		s.window.storeEntry(copied, body)
+		s.window.storeFetchedEntry(copied, body)
 	}
 	maps.DeleteFunc(c.fetchedSince, func(key entryKey, _ time.Time) bool { return key.position == answer.Position })
 	if answer.Busy {

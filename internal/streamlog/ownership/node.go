@@ -93,6 +93,9 @@ type Node struct {
 	disk      diskHealth
 	isolation isolation
 	budgets   budgets
+
+	repairWrites repairWrites
+	incoming     incomingBudget
 }
 
 type envelope struct {
@@ -123,6 +126,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
 		budgets:            newBudgets(),
+		repairWrites:       newRepairWrites(),
 	}
 	var commitMarkers []func()
 	for _, stored := range options.Entries {
@@ -157,6 +161,7 @@ func (n *Node) HandleTick(now time.Time) {
 		n.disk.checkWrites(now)
 	}
 	n.refillBudgets()
+	n.refillIncomingBudget()
 	for _, s := range n.streams {
 		s.advanceState()
 	}

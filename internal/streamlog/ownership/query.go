@@ -221,7 +221,7 @@ func (n *Node) GetCopyBps() (copyBps int64) {
 
 // GetSummary returns the current counts.
 func (n *Node) GetSummary() Summary {
-	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries)}
+	summary := Summary{StateCount: len(n.streams), EntryCount: len(n.retainedEntries), UnrepairedCount: len(n.repairWrites.queue)}
 	for _, known := range n.assignments {
 		summary.AssignmentCount += len(known)
 	}

@@ -149,7 +149,7 @@ func (r *repair) advanceRepair() {
 	// Every stream may have at least one fetch, because a source reserves bandwidth only while it gets requests.
 	for len(r.retries)+len(r.queue) > 0 && len(r.fetches) < fetchLimit &&
 		(n.fetchCount < maxFetchesPerNode || len(r.fetches) < minFetchLimit) && n.fetchCount < n.budgets.fetchBudget &&
-		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() {
+		!n.now.Before(r.pausedUntil) && n.canHold() && !r.isAwaitingUrgentFetch() && n.canFetchFrom(r.getNextSource()) {
 		next := r.takeNextFetch()
 		key := next.key
 		if !r.isMissing(key) || r.findFetch(key.position) >= 0 {
@@ -162,6 +162,7 @@ func (r *repair) advanceRepair() {
 		p.pendingFetchBytes[next.connectionIndex] += next.estimatedBytes
 		r.fetches = append(r.fetches, next)
 		n.fetchCount++
+		n.chargeFetch(source, next.estimatedBytes)
 		request := &logpb.Fetch{
 			Epoch: key.epoch, Position: key.position, NeededBps: p.repairRates.neededBps, RequiredBps: p.repairRates.requiredBps,
 			ConnectionIndex: uint32(next.connectionIndex),
@@ -214,6 +215,14 @@ func (r *repair) listPositions() (positions []uint64) {
 		positions = append(positions, pending.key.position)
 	}
 	return positions
+}
+
+// getNextSource returns the source for the result of takeNextFetch.
+func (r *repair) getNextSource() cluster.NodeID {
+	if len(r.retries) > 0 {
+		return r.getRepairSource(r.retries[0].sourceIndex)
+	}
+	return r.getRepairSource(r.sourceIndex)
 }
 
 func (r *repair) takeNextFetch() (next fetch) {
@@ -283,6 +292,7 @@ func (r *repair) removeFetch(index int) fetch {
 	removed := r.fetches[index]
 	r.fetches = slices.Delete(r.fetches, index, index+1)
 	r.stream.node.fetchCount--
+	r.stream.node.incoming.chargeBytes(-removed.estimatedBytes) // handleFetched charges the actual size.
 	r.stream.node.openPeer(removed.source).pendingFetchBytes[removed.connectionIndex] -= removed.estimatedBytes
 	return removed
 }
@@ -370,7 +380,8 @@ func (r *repair) handleFetched(from cluster.NodeID, answer *logpb.Fetched, body 
 		}
 		r.failureCount, r.isStalled = 0, false
 		fetched.startRetention(now.Add(time.Duration(answer.RemainingNanos)))
-		s.window.storeEntry(fetched, body)
+		s.node.incoming.chargeBytes(int64(len(body)))
+		s.window.storeFetchedEntry(fetched, body)
 	case index < 0:
 	case !r.isMissing(r.fetches[index].key):
 		r.removeFetch(index)
