@@ -94,10 +94,11 @@ func (r *repairReceiver) runTick() {
 	r.sim.scheduleEvent(ownership.TickInterval, r.runTick)
 }
 
-func (r *repairReceiver) GetRoster() *cluster.Roster                         { return r.sim.roster }
-func (r *repairReceiver) GetLastContact() time.Time                          { return r.sim.now }
-func (r *repairReceiver) RequireCheckpoint(metadata.Checkpoint)              {}
-func (r *repairReceiver) PublishProof(cluster.StreamLocation, segment.Proof) {}
+func (r *repairReceiver) GetRoster() *cluster.Roster                                { return r.sim.roster }
+func (r *repairReceiver) GetLastContact() time.Time                                 { return r.sim.now }
+func (r *repairReceiver) RequireCheckpoint(metadata.Checkpoint)                     {}
+func (r *repairReceiver) PublishProof(cluster.StreamLocation, segment.Proof)        {}
+func (r *repairReceiver) SendStored(cluster.NodeID, *logpb.Message, segmentlog.Key) {}
 
 func (r *repairReceiver) ReadRecord(stream string) {
 	r.sim.scheduleEvent(pacedRoundTrip, func() { r.node.HandleReadResult(r.sim.now, stream, r.records[stream], nil) })
