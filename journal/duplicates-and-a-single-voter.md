@@ -21,7 +21,7 @@ A restarted single voter is not discounted, even in a holder's failure domain. A
 **Cost.** With three servers, a reboot or a lost disk of both holders now takes 10 s more. If the third server is down too, uploads get a 503 that names it, until the operator starts or removes it.
 
 **Remainders.** A voter that reaches the duplicates and neither holder is [the limit](proof-that-a-pair-has-stopped.md#limit).
-A record without voters has nothing to wait for. That includes three servers, once the owner has dropped a voter whose lease expired.
+A record without voters has nothing to wait for. That includes three servers, once the owner has dropped a voter whose lease expired ([since fixed](bug-duplicates-without-a-voter.md)).
 
 **Changed test.** `TestWipedWitnessDoesNotCloseARangeAfterAnotherRestart` uploaded 8 s after both holders had lost their disks, which now gets 503. Its two cases with an upload wait 10 s longer before it.
 The assertions are the same, and it still fails unless the witness has an entry before its second restart. That was checked only by reading, and by the author of this change to the test.

@@ -45,7 +45,8 @@ func (r diskReport) getFault(now time.Time, lifetime time.Duration) string {
 	return r.fault
 }
 
-// diskFaults names the causes of diskHealth, and the faults of other servers. Except for probeFault and readFault, it serves only messages to operators and publishers.
+// diskFaults names the causes of diskHealth, and the faults of other servers.
+// Except for probeFault and readFault, it serves only messages to operators and publishers.
 type diskFaults struct {
 	// writeFault is from the latest failed write, and probeFault from the latest probe.
 	writeFault, probeFault string

@@ -1,0 +1,27 @@
+# Repairs outran the disk and the link of their receiver
+
+**Found by** an independent, model-run test of the core.
+
+**How it showed.** With disks of 5 MB/s, one SIGKILL lost 126 uploads and caused 37 handovers. With links of 100 Mbit/s, repairs from several sources to one server lost 4 uploads.
+
+**Cause.** Only the source's link paced a repair. Its writes shared one unbounded batch with the saves, and the wait counted as a stall of the disk. Each handover started more repairs.
+
+**Fix.** Saves precede repairs at the receiver too.
+
+- Fetched entries wait in a queue. The log gets the bytes that it commits in about 150 ms, and no fetch starts while the queue is long.
+- Fetches spend what the saves leave of a rate. It starts at `capacity-mbps`, and grows while some ping of each half second shows no queue.
+
+| Option | Result |
+|---|---|
+| A fixed number of writes in flight | By reasoning, too many for a slow disk, or too few for one with slow syncs |
+| Double the bytes after each timely commit | Simulated: a queue of 1,049 ms on a disk of 5 MB/s |
+| **Double them after a fast commit, and otherwise add a quarter** | 599 ms, and the disk is never idle |
+| Only the declared capacity | By reasoning, it slows a server whose incoming direction is faster |
+| Limit only after a queue appears | By reasoning too late: the first 64 fetches are already seconds of the link |
+
+**Test.** `TestRepairFillsTheReceiversDiskOrLinkAndDelaysNoSave`. Without the fix, both slow disks are "stalled", and the link queues 3.8 s instead of 0.3 s.
+On processes with the slow disks and a draft that always doubled, all 960 uploads were saved, the slowest in 2.1 s, with no handover.
+
+**Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stayed near 30 in a draft, because one segment delays the pings; that case was not tuned.
+
+**Remainders.** Placement ignores load, so one receiver can need over 60 s. A link whose queue is under 25 ms shows no congestion, and the rate then grows until the sources limit it.
