@@ -64,7 +64,7 @@ Independent, model-run tests saw these after 074a7c2, and did not reproduce or t
 | A redirect led back to its server | Once, in seed 4806 at 557202e |
 | New viewers were admitted while admitted ones got `stale-replica`, after a holder's restart in a fence | Once at 557202e |
 | A server that has a lease but is unreachable can keep another `recovering`; SIGTERM counts recovering servers as remaining | By reading, at 95dc4c0 |
-| `TestOverloadStartsNoTakeoverStorm` failed with 4 of 400 seeds. CI's 20 pass | Before c95e84a |
+| `TestOverloadStartsNoTakeoverStorm` failed with 4 of 400 seeds. CI's 20 pass | Before c95e84a. [Traced: no feedback](save-overload.md#the-takeover-storm-test) |
 | For up to 3.8 s after a partition, the list had the last known streams, without a live one and without a mark | 4 of 10 partitions at 8c6f5ed. `listStreams` ignored a failed wait for etcd. [Reproduced and fixed](bug-admin-reads-in-a-partition.md) |
 | 24 of 720 entry lists of a full fleet named one region | Without faults, at 8c6f5ed. [Reproduced and fixed](leads-of-61c0118.md) |
 | While a region was cut off, the status took up to 4.6 s and the list 3.2 s | At 61c0118. [Reproduced and fixed](bug-admin-reads-in-a-partition.md#timeouts-added-up) |

@@ -31,6 +31,7 @@ join times are upper bounds.
 ## Cost and remainder
 
 A partner that pauses while the server lacks CPU time is replaced after its 10 s lease instead of 1 s. A killed one closes its connections and is replaced as before.
+[Later](save-overload.md), the answers of other peers have shortened that to 3 s.
 
 I expected more deliveries too, and was wrong. Uploads still take 8 to 9 s at p99, probably because a save waits in the run queues of two servers several times, so
 there is little to deliver. Go has no priorities, so only shorter queues can change that.

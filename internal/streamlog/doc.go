@@ -3,4 +3,6 @@
 // Package ownership makes every decision, and package segmentlog stores. This package does their I/O: Service implements
 // ingest.Publisher by forwarding each upload to the stream's owner (forward.go), answers for its own state (holder.go), and
 // reads from whichever server stores a segment (read.go). A read reports absence only with proof from both holders or the record.
+//
+// The node runs one event at a time, by priority (eventqueue.go). A server without spare time refuses new broadcasts (overload.go).
 package streamlog

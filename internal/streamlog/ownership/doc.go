@@ -98,7 +98,10 @@
 //  4. Swap the record. One of several competing takeovers wins, and exposes that entry.
 //
 // The seal needs an etcd that answers and is not full. A server that lacks CPU time replaces an unresponsive partner
-// only after that partner's etcd lease. After a failed write, it refuses streams for minDiskBackoff to maxDiskBackoff.
+// only after that partner's etcd lease, or once other peers have answered for confirmationLifetime longer. After a failed
+// write, it refuses streams for minDiskBackoff to maxDiskBackoff.
+//
+// Reads, takeovers, changes of voters and repair each have a budget for the process (budget.go). A budget only delays a step.
 //
 // An outage of etcd between the seal and the swap stops the stream until that outage ends. These events start an epoch:
 //
