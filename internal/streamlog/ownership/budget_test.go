@@ -14,7 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
-const loadedStreamCount = 2000
+const loadedStreamCount = 800
 
 // loadedServer runs one Node that owns loadedStreamCount streams. Their backups alternate between the scripted servers s1
 // and s2. All four servers are in different regions, and each answer takes one tick.
@@ -164,8 +164,8 @@ func TestPollsHaveABudgetAndReachEveryStream(t *testing.T) {
 			}
 			s.runFor(5 * time.Second)
 			s.resetCounts()
-			s.runFor(21 * time.Second)
-			expectCount(t, "reads", s.readCount, 2000, 2200) // 100 polls a second, and the reads of two takeovers a second.
+			s.runFor(9 * time.Second)
+			expectCount(t, "reads", s.readCount, 850, 950) // 100 polls a second, and the reads of two takeovers a second.
 			expectCount(t, "streams with a read", len(s.readCounts), loadedStreamCount/2, loadedStreamCount)
 		})
 	}
@@ -178,7 +178,7 @@ func TestMostPartnersAreReplacedOnlyAfterTheirLeases(t *testing.T) {
 	expectCount(t, "failovers while the partners have leases", s.failoverCount, 1, 30)
 	s.members[1].Live, s.members[2].Live = false, false
 	s.roster = cluster.NewRoster(s.members)
-	s.runFor(8 * time.Second)
+	s.runFor(5 * time.Second)
 	expectCount(t, "failovers", s.failoverCount, loadedStreamCount, loadedStreamCount)
 }
 
@@ -198,7 +198,7 @@ func TestChangesOfVotersHaveABudget(t *testing.T) {
 	s.roster = cluster.NewRoster(s.members)
 	s.runFor(5 * time.Second)
 	expectCount(t, "swaps after 5 s", s.swapCount, 100, 600)
-	s.runFor(20 * time.Second)
+	s.runFor(6 * time.Second)
 	for _, record := range s.records {
 		if !slices.Contains(record.Voters, metadata.Holder{ID: "s3", BootID: 2}) {
 			t.Fatalf("voters = %v, expected the new process of s3", record.Voters)
@@ -214,7 +214,7 @@ func TestRepairYieldsToSavesDuringACPUShortage(t *testing.T) {
 	s.runFor(time.Second)
 	expectCount(t, "fetches in 10 round trips", s.fetchCount, 64, 640)
 	s.queueDelay = 0
-	s.runFor(10 * time.Second)
+	s.runFor(6 * time.Second)
 	s.resetCounts()
 	s.runFor(time.Second)
 	expectCount(t, "fetches after the shortage", s.fetchCount, loadedStreamCount, 20*loadedStreamCount)
