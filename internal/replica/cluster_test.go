@@ -35,6 +35,8 @@ const (
 // testCluster runs real hubs, and stands in for ingest, the directory and the window. The
 // broadcast starts on the servers "owner" and "backup".
 type testCluster struct {
+	diskCheckCount, diskCheckDelay atomic.Int64 // Of Options.IsSegmentStored.
+
 	t       *testing.T
 	fabric  *peertest.Fabric
 	network *faultyNetwork
@@ -115,10 +117,14 @@ func (c *testCluster) startServer(id cluster.NodeID) {
 			}
 			return readClockOffset()
 		}),
-		IsSaturated:     func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
-		IsSegmentStored: func(cluster.ReplicaKey, uint64) bool { return !c.isRepairing.Load() },
-		InspectFormat:   func(body []byte) segment.Rendition { return segment.Rendition{Codecs: string(body)} },
-		ChargeEgress:    func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
+		IsSaturated: func() bool { return c.saturatedServer.Load() == id || c.areAllSaturated.Load() },
+		IsSegmentStored: func(cluster.ReplicaKey, uint64) bool {
+			c.diskCheckCount.Add(1)
+			time.Sleep(time.Duration(c.diskCheckDelay.Load()))
+			return !c.isRepairing.Load()
+		},
+		InspectFormat: func(body []byte) segment.Rendition { return segment.Rendition{Codecs: string(body)} },
+		ChargeEgress:  func(byteCount int) { c.chargedBytes.Add(int64(byteCount)) },
 	})
 	stopNetwork, stopHub := peertest.StartService(c.t, network.Run), peertest.StartService(c.t, hub.Run)
 	c.updateState(func() { c.hubs[id], c.stops[id] = hub, func() { stopNetwork(); stopHub() } })

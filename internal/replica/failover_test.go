@@ -190,6 +190,17 @@ func TestOnlyAUsedOriginReadsASegmentThatItsRepairLacks(t *testing.T) {
 	})
 }
 
+func TestOriginChecksItsDiskOnceAtATime(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.isRepairing.Store(true)
+		c.diskCheckDelay.Store(int64(time.Second))
+		c.diskCheckCount.Store(0)
+		c.startEpoch("f", "g")
+		time.Sleep(proofInterval + 5*tickInterval)
+		assertEqual(t, "checks of two origins", c.diskCheckCount.Load(), 2)
+	})
+}
+
 func TestRestartedSubscriberAndSourceResume(t *testing.T) {
 	runClusterTest(t, func(t *testing.T, c *testCluster) {
 		c.startTree()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -99,7 +100,8 @@ func measureSaveRecovery(b *testing.B, serverCores []string, streamCount int, in
 		time.Sleep(time.Second / recoveryStartRate)
 	}
 	if load.waitForTimelySaves(streamCount) >= recoveryTimeout {
-		return 1, recoveryTimeout
+		b.Logf("%d broadcasts are not steady before the fault", streamCount)
+		return math.NaN(), recoveryTimeout
 	}
 	const steadyTime = 3 * ingestSegmentInterval
 	cpuSeconds := load.sumCPUSeconds()
