@@ -22,7 +22,7 @@ The fault is a region's partition of 10 s. Each row adds to the previous one. At
 | Heartbeats get half of the time; one lookup for a replica; budgets of reads, takeovers and repair | 4,000, 83% | 52 to 98% are saved after 22 to 30 s, most of them late | |
 | A budget of the lookups of waiting uploads | 4,000, 83% | 19 to 77% then: no measurable gain | |
 | Publishers stop hedging after a late refusal; directory nodes keep their connections | 4,000, 78% | About 70% after 14 s, late | 2 MB unread on the heartbeat connection |
-| Pings and pongs overtake acknowledgements, and replace their predecessors; a partner that alone is silent is replaced; repair grows slowly | 4,000, 83% | All are saved after 10 s, but a quarter still late after 24 s | The returned server changed the voters of 4,000 streams at once |
+| Pings and pongs overtake acknowledgements, and replace their predecessors; a partner that alone is silent is replaced; repair grows slowly | 4,000, 83% | All are saved after 10 s, but a third still late after 24 s | The returned server changed the voters of 4,000 streams at once |
 | Budgets of those changes, and of useless hedges | 4,000, 83% | **12 s**, nothing lost | Ticks, 13% |
 | Every other tick without CPU time; stale polls are dropped; starts are refused | 4,000, 88% | **8 s** | |
 
