@@ -109,7 +109,7 @@
 //     connection closes), has restarted, or leaves a save unanswered for appendTimeout. At most once a minute, also if
 //     saves are maxAppendLag behind real time, or the owner leaves forwarded uploads unanswered beyond their deadline.
 //   - handover: A drain, a failed write, disk I/O that takes writeTimeout, lag from the owner's disk, or an owner that
-//     needs a new epoch and has not reached etcd for isolationTimeout.
+//     needs a new epoch and has not reached etcd for isolationTimeout. A failed read, if a working disk can take over.
 //   - broadcast: A broadcast starts, is deleted, gets its EXT-X-ENDLIST, or has not uploaded for broadcastTimeout. A
 //     failure that may have blocked uploads postpones that timeout.
 //   - rebalance: The backup can leave the owner's failure domain or region, or a voter has voted for a forced failover
@@ -170,7 +170,7 @@
 //     timeouts.HeaderDeadline. A fetch whose body is later gets a 307 to a holder. A 404 needs proof from both holders
 //     or a current record.
 //   - Repair fetches the entries that a holder lacks or cannot read from its partner or a former holder, newest first,
-//     with a reserved share of the link.
+//     with a reserved share of the source's link. It yields to saves at the receiver (repairwrites.go, incomingbudget.go).
 //   - An interim copy replaces the repair if no epoch has replaced a lost holder for interimCopyDelay, as without etcd.
 //     Another server fetches the saved entries, and readers find it by windows/.
 //   - A drain ends once both holders of every stream list every entry of this server, and it is no unreported holder of
