@@ -184,7 +184,7 @@ func TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack(t *testing.T) {
 
 func TestStaleReplicaRedirectsOnlyABudgetOfViewersAtOnce(t *testing.T) {
 	const viewerCount = 4 * minReleaseBurst
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, 10*viewerCount*testBitrateBps, viewerCount)
 		links := f.joinViewers("a", viewerCount)
 		f.servers["a"].isPartitioned.Store(true)

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -43,7 +42,7 @@ func (c cuttableConn) Write(buffer []byte) (int, error) {
 
 // runPartitionScenario adds server w of another region to the fixture.
 func runPartitionScenario(t *testing.T, scenario func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		scenario(t, newFixtureWithCPUQueues(t, testCapacityBps, 0, nil, cluster.Member{
 			ID: "w", Role: cluster.RoleServer, Region: "west", PublicURL: "http://w", CapacityBps: testCapacityBps, Live: true,
 		}))
