@@ -47,7 +47,7 @@ func (f *formatter) findBulkEnd(index int) time.Duration {
 	phase := f.phases[index]
 	end := phase.From
 	for _, kind := range phase.kinds {
-		if finishes := listFinishes(f.requests.getGroup(index, kind)); len(finishes) > 0 && kind != KindRepair {
+		if finishes := listFinishes(f.requests.getGroup(index, kind)); len(finishes) > 0 && kind != KindRepair && kind != KindReturn {
 			end = max(end, finishes[findQuantileIndex(0.9, len(finishes))].Last.getEndTime())
 		}
 	}

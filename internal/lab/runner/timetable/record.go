@@ -80,10 +80,11 @@ func (r *HostRecord) AddSamples(phases Phases, clock plan.Clock, role cluster.Ro
 }
 
 // AddReturn records how long a server took to admit a viewer after its fault had ended at endedAt.
+// It skips the sample whose second may have begun before that.
 func (r *HostRecord) AddReturn(phases Phases, clock plan.Clock, endedAt time.Duration, samples []telemetry.Sample) {
 	request := Request{StartedAt: endedAt, Latency: workload.Never, Server: workload.None}
 	for _, sample := range samples {
-		if at := clock.ConvertToElapsed(sample.At); at > endedAt && sample.Counters[telemetry.CounterAdmissions] > 0 {
+		if at := clock.ConvertToElapsed(sample.At); at >= endedAt+time.Second && sample.Counters[telemetry.CounterAdmissions] > 0 {
 			request.Latency = at - endedAt
 			break
 		}
