@@ -13,3 +13,4 @@ A removal of the stopped servers ends that. The first two servers are asked at o
 
 **Tests.** `TestRevocationIsConfirmedOnlyByTheDisksOfTwoFailureDomains`, `TestServerOfASmallFailureDomainIsAskedSecond`.
 The first replaces `TestSaveOfARevocationPassesAStalledServer`, which required that one disk suffice, and keeps its stalled server as a case.
+`TestRevocationIsAcknowledgedOnceTwoServersHaveItOnDisk` replaces its namesake for one server, and `TestRunningServerServesNoMissedTakedownAfterALossOfEtcd` now expects the 503 before its unchanged checks.

@@ -12,7 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
-func TestRevocationIsAcknowledgedOnceOneServerHasItOnDisk(t *testing.T) {
+func TestRevocationIsAcknowledgedOnceTwoServersHaveItOnDisk(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		method, path  string
@@ -46,9 +46,13 @@ func TestRevocationIsAcknowledgedOnceOneServerHasItOnDisk(t *testing.T) {
 			waitForUploadStatus(t, c, http.StatusUnauthorized, "show", firstKey, "run", 1)
 
 			requireNoError(t, os.Remove(paths[0]+".tmp"))
+			checkCall(http.StatusServiceUnavailable)
+			requireNoError(t, os.Remove(paths[1]+".tmp"))
 			checkCall(test.successStatus)
-			if content, err := os.ReadFile(paths[0]); !strings.Contains(string(content), `"show"`) {
-				t.Errorf("%s = %q, %v, expected an entry of the stream", paths[0], content, err)
+			for _, path := range paths[:2] {
+				if content, err := os.ReadFile(path); !strings.Contains(string(content), `"show"`) {
+					t.Errorf("%s = %q, %v, expected an entry of the stream", path, content, err)
+				}
 			}
 		})
 	}

@@ -74,7 +74,7 @@ func TestRunningServerServesNoMissedTakedownAfterALossOfEtcd(t *testing.T) {
 	c.SignalNode(outdated.ID, syscall.SIGSTOP)
 	cutPeerLink()
 	cutEtcdLink()
-	c.RunCommand("takedown", "show")
+	c.CheckCommandFails(`["server-0-1"] have it on disk`, "takedown", "show") // It is in force although one disk confirms nothing.
 	confirmedAt := time.Now()
 	c.KillNode(informed)
 	c.KillNode(etcdID)
