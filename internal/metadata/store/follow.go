@@ -14,7 +14,12 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-const listPageSize = 2000
+const (
+	minListPageSize = 2000
+	// maxListPageCount bounds the pages after the first. etcd counts all remaining keys for each page, so a
+	// constant page size would cost quadratic time.
+	maxListPageCount = 16
+)
 
 // PrefixObserver receives the contents of a key prefix from one goroutine.
 type PrefixObserver interface {
@@ -124,9 +129,9 @@ func (c *Conn) ListPrefix(ctx context.Context, prefix string) (entries []*mvccpb
 // listPrefixAt is ListPrefix at revision, or at the current one for 0.
 func (c *Conn) listPrefixAt(ctx context.Context, prefix string, revision int64) ([]*mvccpb.KeyValue, int64, error) {
 	var entries []*mvccpb.KeyValue
-	for startKey := prefix; ; {
+	for startKey, pageSize := prefix, int64(minListPageSize); ; {
 		page, err := c.ReadKey(ctx, startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)),
-			clientv3.WithRev(revision), clientv3.WithLimit(listPageSize))
+			clientv3.WithRev(revision), clientv3.WithLimit(pageSize))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -138,6 +143,7 @@ func (c *Conn) listPrefixAt(ctx context.Context, prefix string, revision int64) 
 			return entries, revision, nil
 		}
 		startKey = string(entries[len(entries)-1].Key) + "\x00"
+		pageSize = max(pageSize, page.Count/maxListPageCount)
 	}
 }
 
