@@ -69,7 +69,7 @@ func newMetrics(
 		expiredSlots:     newCounter("expired_slots_total", "Slots removed because they were idle."),
 		droppedMessages:  newCounter("dropped_messages_total", "Slot messages dropped because a queue was full."),
 		segmentAge: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "segment_age_seconds", Help: "Time from a save to the headers of a live body other than a first one.",
+			Name: prefix + "segment_age_seconds", Help: "Time from a save, or a later HLS request, to its delivery, except for a first one.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 1.5, 2, 3, 4, 5, 6},
 		}),
 	}

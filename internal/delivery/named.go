@@ -78,6 +78,12 @@ func (s *Session) writeNamedBody(
 	// A player buffers several segments, so it tolerates a wait of one more for an old one.
 	transfer.Deadline = timing.GetLater(requested.SavedAt.Add(timeouts.BodyDeadline-timeouts.PathAllowance), time.Now().Add(timeouts.HoldTime))
 	transfer.RefuseAt = transfer.Deadline.Add(timeouts.PathAllowance)
+	if chunkDeadline := transfer.Deadline; transfer.Class != egress.ClassWindow && transfer.Class != egress.ClassFirst {
+		transfer.PrepareHeaders = func(time.Time) time.Time { // The time before the request is the player's buffer or rewind.
+			s.service.metrics.segmentAge.Observe(time.Since(timing.GetLater(requested.SavedAt, s.receivedAt)).Seconds())
+			return chunkDeadline
+		}
+	}
 	err := s.sendSegment(ctx, writer, requested, endsSegment, transfer)
 	if errors.Is(err, egress.ErrNoProcessor) {
 		return fmt.Errorf("%w: %w", s.redirectOrRefuse(ctx, s.shedViewer()), egress.ErrLinkBusy)

@@ -257,6 +257,7 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 			}
 			if whole != nil {
 				p.recordShortSegment(whole)
+				p.service.metrics.segmentAge.Observe(time.Since(whole.SavedAt).Seconds())
 				// A reset for this server's own delay would only add a handshake to its load.
 				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))
 				p.body = whole
