@@ -39,6 +39,12 @@ type Connection interface {
 	Close() error
 }
 
+// datagramConnection is a Connection that does not end when its encoder exits.
+type datagramConnection interface {
+	// IsResponsive reports whether the encoder has recently sent any packet after the handshake. Any goroutine may call it.
+	IsResponsive() bool
+}
+
 // Sink receives the content of a Connection.
 type Sink interface {
 	elementary.TrackSink

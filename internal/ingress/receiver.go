@@ -79,7 +79,13 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 // takeActivity reports whether a frame has arrived since its previous call, or the first one is still due. Without the
 // latter, two encoders with a long lookahead would replace each other. Any goroutine may call it.
 func (r *receiver) takeActivity() bool {
-	return r.hasNewFrame.Swap(false) || (!r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance)
+	if r.hasNewFrame.Swap(false) {
+		return true
+	}
+	if connection, isDatagram := r.connection.(datagramConnection); isDatagram && !connection.IsResponsive() {
+		return false
+	}
+	return !r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance
 }
 
 func (r *receiver) MarkLoss(track elementary.Track, cause string) error {

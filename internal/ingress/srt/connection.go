@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/datarhei/gosrt/crypto"
@@ -31,7 +32,7 @@ var (
 	errNoPassphrase    = fmt.Errorf("%w: SRT caller has no passphrase, and srt-require-passphrase is set", ingress.ErrUnauthorized)
 )
 
-// connection is an ingress.Connection. Other goroutines use only inbox and unregister.
+// connection is an ingress.Connection. Other goroutines use only inbox, unregister and answeredAt.
 type connection struct {
 	route      route
 	peer       *peer
@@ -40,6 +41,8 @@ type connection struct {
 	// unregister closes closed. It may precede the acceptance.
 	unregister func()
 	closed     chan struct{}
+	// answeredAt is the time of the latest datagram since the acceptance, or nil.
+	answeredAt atomic.Pointer[time.Time]
 
 	// handshake is the caller's conclusion, and then the answer to it.
 	handshake  packet.CIFHandshake
@@ -48,6 +51,12 @@ type connection struct {
 }
 
 func (c *connection) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(c.route.remote) }
+
+// IsResponsive relies on the acknowledgement of each keepAliveInterval, which a caller answers even without media.
+func (c *connection) IsResponsive() bool {
+	answeredAt := c.answeredAt.Load()
+	return answeredAt != nil && time.Since(*answeredAt) < 2*keepAliveInterval
+}
 
 func (c *connection) Close() error {
 	c.unregister()

@@ -78,6 +78,9 @@ func (r *receiver) receiveDatagrams() error {
 			}
 			receivedAt = now
 		}
+		if receivedAt.Equal(now) {
+			r.answeredAt.Store(new(now))
+		}
 		if now.Sub(receivedAt) > idleTimeout {
 			return fmt.Errorf("SRT caller has sent nothing for %v: %w", idleTimeout, io.ErrUnexpectedEOF)
 		} else if err := r.handleTick(now); err != nil {
