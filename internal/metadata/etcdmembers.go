@@ -18,6 +18,8 @@ type EtcdMember struct {
 	Name    string
 	PeerURL string
 	id      uint64
+	// isLearner is true until the member has a vote.
+	isLearner bool
 }
 
 // ListEtcdMembers returns the members of the etcd cluster, ascending by PeerURL.
@@ -33,7 +35,8 @@ func (m *Maintenance) ListEtcdMembers(ctx context.Context) ([]EtcdMember, error)
 }
 
 // AddEtcdMember announces a member at peerURL, and returns all members. It may be repeated. It
-// admits one member at a time, because each counts against the quorum until it has started.
+// admits one member at a time, because each counts against the quorum until it has started. The second member
+// would be needed for that quorum, so it joins as a learner, and promotes itself.
 func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]EtcdMember, error) {
 	members, err := m.ListEtcdMembers(ctx) // It also finds a member that answers.
 	if err != nil {
@@ -44,11 +47,18 @@ func (m *Maintenance) AddEtcdMember(ctx context.Context, peerURL string) ([]Etcd
 			return members, nil
 		} else if member.Name == "" {
 			return nil, fmt.Errorf("the etcd member at %s has not started; start or remove it before adding another", member.PeerURL)
+		} else if member.isLearner {
+			return nil, fmt.Errorf("the etcd member at %s has not caught up; wait for it or remove it before adding another", member.PeerURL)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, store.RequestTimeout)
 	defer cancel()
-	response, err := m.client.etcd.GetPreferredClient().MemberAdd(ctx, []string{peerURL})
+	client := m.client.etcd.GetPreferredClient()
+	addMember := client.MemberAdd
+	if len(members) == 1 {
+		addMember = client.MemberAddAsLearner
+	}
+	response, err := addMember(ctx, []string{peerURL})
 	if err != nil {
 		return nil, fmt.Errorf("add etcd member %q: %w", peerURL, err)
 	}
@@ -76,7 +86,7 @@ func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) ([
 func convertEtcdMembers(messages []*etcdserverpb.Member) []EtcdMember {
 	members := make([]EtcdMember, len(messages))
 	for index, message := range messages {
-		members[index] = EtcdMember{Name: message.Name, PeerURL: strings.Join(message.PeerURLs, ","), id: message.ID}
+		members[index] = EtcdMember{Name: message.Name, PeerURL: strings.Join(message.PeerURLs, ","), id: message.ID, isLearner: message.IsLearner}
 	}
 	slices.SortFunc(members, func(a, b EtcdMember) int { return strings.Compare(a.PeerURL, b.PeerURL) })
 	return members

@@ -69,9 +69,9 @@ func checkNotDiverged(etcdDirectory string) error {
 // GetDivergence returns a channel that receives ErrMinorityHistory once that applies. The caller must then close m.
 func (m *Member) GetDivergence() <-chan error { return m.divergence }
 
-// listPeers returns the other members that have ever started, ascending by ID.
+// listPeers returns the other voting members that have ever started, ascending by ID.
 func (m *Member) listPeers() (peers []peerMember) {
-	for _, member := range m.Server.Cluster().Members() {
+	for _, member := range m.listVoters() {
 		if member.ID != m.Server.MemberID() && len(member.ClientURLs) > 0 {
 			peers = append(peers, peerMember{member.ID, member.ClientURLs[0], member.PeerURLs[0]})
 		}
@@ -92,7 +92,7 @@ func (m *Member) comparePeers(identity *tls.Config, dial DialFunc) {
 	defer cancel()
 	stopComparison := make(map[peerMember]context.CancelFunc)
 	for {
-		members, peers := m.Server.Cluster().Members(), m.listPeers()
+		members, peers := m.listVoters(), m.listPeers()
 		for _, peer := range peers {
 			if stopComparison[peer] == nil {
 				peerContext, stop := context.WithCancel(ctx)

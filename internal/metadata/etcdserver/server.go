@@ -178,5 +178,6 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	}
 	member.Server.GoAttach(func() { member.comparePeers(clusterTLS, dial) }) // etcd waits for it before it closes its store.
 	member.Server.GoAttach(member.recordVolumeState)
+	member.Server.GoAttach(member.promoteSelf)
 	return member, nil
 }
