@@ -53,14 +53,8 @@ func TestEmptyMinorityWithAnOutdatedListServesNoNode(t *testing.T) {
 
 func TestAddedMemberStartsBesideAnEmptyOneWithTheOriginalList(t *testing.T) {
 	t.Parallel()
-	etcd := metadatatest.StartEmptyEtcd(t, 2)
-	stopMembers(etcd)
+	etcd, maintenance := startFirstOfTwoMembers(t)
 	original, added := &etcd.Settings[0], &etcd.Settings[1]
-	original.DataDir, original.InitialCluster, added.DataDir, added.JoinExisting = t.TempDir(), "", t.TempDir(), true
-	requireSuccess(t, etcd.StartMember(t, 0))
-	waitForServingMembers(t, etcd.Members[0])
-	maintenance := openMaintenance(t, etcd)
-	requireSuccess(t, maintenance.InitializeCluster(t.Context(), 0))
 	testwait.WaitUntil(t, time.Minute, func() error {
 		_, err := maintenance.AddEtcdMember(t.Context(), added.PeerURL)
 		return err

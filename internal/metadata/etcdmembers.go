@@ -86,7 +86,9 @@ func (m *Maintenance) RemoveEtcdMember(ctx context.Context, nameOrURL string) ([
 func convertEtcdMembers(messages []*etcdserverpb.Member) []EtcdMember {
 	members := make([]EtcdMember, len(messages))
 	for index, message := range messages {
-		members[index] = EtcdMember{Name: message.Name, PeerURL: strings.Join(message.PeerURLs, ","), id: message.ID, isLearner: message.IsLearner}
+		members[index] = EtcdMember{
+			Name: message.Name, PeerURL: strings.Join(message.PeerURLs, ","), id: message.ID, isLearner: message.IsLearner,
+		}
 	}
 	slices.SortFunc(members, func(a, b EtcdMember) int { return strings.Compare(a.PeerURL, b.PeerURL) })
 	return members

@@ -7,14 +7,16 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
-func TestSecondMemberVotesOnlyOnceItHasStarted(t *testing.T) {
-	t.Parallel()
+// startFirstOfTwoMembers runs an initialized cluster of one member. The second has the settings to join it.
+func startFirstOfTwoMembers(t *testing.T) (*metadatatest.Etcd, *metadata.Maintenance) {
+	t.Helper()
 	etcd := metadatatest.StartEmptyEtcd(t, 2)
 	stopMembers(etcd)
 	original, added := &etcd.Settings[0], &etcd.Settings[1]
@@ -23,6 +25,13 @@ func TestSecondMemberVotesOnlyOnceItHasStarted(t *testing.T) {
 	waitForServingMembers(t, etcd.Members[0])
 	maintenance := openMaintenance(t, etcd)
 	requireSuccess(t, maintenance.InitializeCluster(t.Context(), 0))
+	return etcd, maintenance
+}
+
+func TestSecondMemberVotesOnlyOnceItHasStarted(t *testing.T) {
+	t.Parallel()
+	etcd, maintenance := startFirstOfTwoMembers(t)
+	added := etcd.Settings[1]
 	addMember := func() error {
 		_, err := maintenance.AddEtcdMember(t.Context(), added.PeerURL)
 		return err
