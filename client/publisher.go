@@ -208,7 +208,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 			return result.Number, nil
 		}
 		err = p.reviseRejection(err, p.indexedBroadcastID)
-		p.hedgeDelay = request.hedgeDelay
+		p.hedgeDelay = request.getRetryHedgeDelay()
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
 		canRetry := ctx.Err() == nil && p.resolveRejection(err)
 		if canRetry && hasProblemType(err, api.ProblemBroadcastEnded) {

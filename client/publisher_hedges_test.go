@@ -78,3 +78,17 @@ func TestRefusalForCapacityOutlastsItsSegment(t *testing.T) {
 		}
 	})
 }
+
+func TestPublisherLeavesASilentOwnerAfterALateRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, nil)
+		publisher.options.MaxBacklog = uploadIdleTimeout // As with a full backlog.
+		transport.setNode("owner", hangRequest)
+		publisher.hedgeDelay = refusedUploadHedgeDelay // What a late refusal of the backup leaves.
+		transport.setNode("backup", acknowledgeUpload)
+		_, _ = publishSegment(t, publisher) // It may end before its hedge.
+		if _, err := publishSegment(t, publisher); err != nil {
+			t.Errorf("PublishSegment after the failover = %v, expected success", err)
+		}
+	})
+}

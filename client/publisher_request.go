@@ -70,6 +70,7 @@ type hedgedRequest struct {
 	lastErr                                  error
 	first, final                             *uploadAttempt // The latter gave the final response.
 	isHedged                                 bool           // Two attempts have been in flight at once.
+	hasLateRefusal                           bool
 	// hasUnknownOutcome is true if an attempt sent the whole body and got no final response.
 	hasUnknownOutcome bool
 	// isOwnerProbeDue is true if the next attempt goes to the first node, which has refused its last connection. In an
@@ -254,7 +255,17 @@ func (r *hedgedRequest) recordLateRefusal(attempt *uploadAttempt) {
 	wait := time.Since(attempt.getActivityTime())
 	if _, isRefusal := errors.AsType[*Problem](attempt.err); isRefusal && wait > maxUploadHedgeDelay && len(r.body) > 0 {
 		r.hedgeDelay, r.isRouteLossy = max(r.hedgeDelay, min(wait+wait/2, refusedUploadHedgeDelay)), false
+		r.hasLateRefusal = true
 	}
+}
+
+// getRetryHedgeDelay returns the hedge delay of the request that follows this failed one. A request can end after uploadIdleTimeout,
+// so a longer delay needs a new refusal each time: otherwise no request would get past a silent node.
+func (r *hedgedRequest) getRetryHedgeDelay() time.Duration {
+	if r.hasLateRefusal {
+		return r.hedgeDelay
+	}
+	return min(r.hedgeDelay, slowUploadHedgeDelay)
 }
 
 // isFinalAttemptLate reports whether the attempt with the final response was itself slow enough for a hedge.
