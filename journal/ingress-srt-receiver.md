@@ -17,7 +17,7 @@ Nothing that was found. A reading of 0.19.0's handshake, key material and contro
 
 ## The receiver
 
-A socket's reader only copies datagrams and answers handshakes, the latter under `recover`. All else runs in the connection's goroutine, which wakes every 10 ms instead of for each packet.
+A socket's reader only copies datagrams and answers handshakes, the latter under `recover`. All else runs in the connection's goroutine, which wakes every 10 ms instead of for each packet. The protocol later got its own goroutine (bug-srt-pacing-blocks-acknowledgements.md).
 
 It has no timestamp-based delivery. The next stage needs order and not pace, so a packet waits only while an earlier one is missing. That takes the caller's latency, 120 ms by default, off the path to the screen.
 It also removes three workarounds: the logger that postponed a shutdown, the check for silent drops, and the refusal of a latency above 8 s. A recovered loss now shows as jitter of about one round trip.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/datarhei/gosrt/crypto"
 	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/sync/errgroup"
 
 	"bitlark.example/bitlark/internal/ingress"
 	"bitlark.example/bitlark/internal/media"
@@ -139,14 +140,21 @@ func (c *connection) acceptCaller() time.Duration {
 func (c *connection) ReceiveMedia(sink ingress.Sink) error {
 	demuxer, firstNumber := media.NewDemuxer(sink), int64(c.handshake.InitialPacketSequenceNumber.Val())
 	defer c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+	queue := newPayloadQueue()
 	r := &receiver{
-		connection: c, window: window{sink: demuxer, nextNumber: firstNumber}, lossTimeout: c.acceptCaller(), current: packet.NewPacket(nil),
+		connection: c, queue: queue, window: window{sink: queue, nextNumber: firstNumber}, lossTimeout: c.acceptCaller(), current: packet.NewPacket(nil),
 		confirmedNumber: firstNumber, roundTrip: initialRoundTrip, roundTripVariance: initialRoundTrip / 2,
 	}
-	// After any other end, the sink would take the buffered frame for activity of the encoder.
-	if err := r.receiveDatagrams(); !errors.Is(err, errCallerShutdown) {
+	var protocol errgroup.Group
+	protocol.Go(r.runProtocol)
+	defer func() {
+		close(queue.stopped)
+		_ = protocol.Wait() // The error of the sink has precedence.
+	}()
+	// After an end other than a clean stop, the sink would take the buffered frame for activity of the encoder.
+	if err := queue.copyPayloads(demuxer, c.closed); err != nil {
 		return err
-	} else if err := r.window.writeHeld(time.Now()); err != nil {
+	} else if err := protocol.Wait(); err != nil {
 		return err
 	}
 	return demuxer.Flush()

@@ -1,7 +1,8 @@
 // Package srt receives MPEG-TS from encoders that call over SRT, in live mode with handshake version 5 (draft-sharabayko-srt).
 //
-// One goroutine for each socket answers handshakes and appends datagrams to their connection's bounded inbox. The goroutine of
-// ingress.Service.ServeConnection does everything else. gosrt supplies only codecs and ciphers, because its connections run in
+// One goroutine for each socket answers handshakes and appends datagrams to their connection's bounded inbox. One for each
+// connection runs the protocol, and passes payloads to the goroutine of ingress.Service.ServeConnection, whose sink may block.
+// gosrt supplies only codecs and ciphers, because its connections run in
 // goroutines whose panics nobody can recover (journal/ingress-srt-receiver.md). The invariants are:
 //
 //   - A panic ends one connection, or drops one handshake.

@@ -23,7 +23,7 @@ func (b *inbox) addDatagram(datagram []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.isOpen && len(b.queued) < maxInboxBytes {
-		b.queued = append(binary.BigEndian.AppendUint16(b.queued, uint16(len(datagram))), datagram...)
+		b.queued = appendRecord(b.queued, datagram)
 	}
 }
 
@@ -32,8 +32,17 @@ func (b *inbox) takeDatagrams() iter.Seq[[]byte] {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.isOpen, b.queued, b.taken = true, b.taken[:0], b.queued
+	return splitRecords(b.taken)
+}
+
+// appendRecord appends the 16-bit size of record, and record.
+func appendRecord(records, record []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(records, uint16(len(record))), record...)
+}
+
+func splitRecords(records []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for rest := b.taken; len(rest) > 0; {
+		for rest := records; len(rest) > 0; {
 			end := 2 + int(binary.BigEndian.Uint16(rest))
 			if !yield(rest[2:end]) {
 				return

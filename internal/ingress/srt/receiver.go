@@ -33,7 +33,9 @@ var errCallerShutdown = errors.New("SRT caller has shut down")
 // receiver runs the protocol of an accepted connection.
 type receiver struct {
 	*connection
-	window      window
+	window window
+	// queue is the sink of window.
+	queue       *payloadQueue
 	lossTimeout time.Duration
 	// current is reused for each datagram.
 	current packet.Packet
@@ -56,6 +58,21 @@ type acknowledgement struct {
 	sentAt time.Time
 }
 
+// runProtocol returns nil after a clean stop. It ends once the reader of queue has taken all payloads or has stopped.
+func (r *receiver) runProtocol() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("SRT receiver has panicked: %v", cause)
+		}
+		r.queue.sendBatch()
+		close(r.queue.batches)
+	}()
+	if err := r.receiveDatagrams(); !errors.Is(err, errCallerShutdown) {
+		return err
+	}
+	return r.window.writeHeld(time.Now())
+}
+
 // receiveDatagrams returns errCallerShutdown after a clean stop.
 func (r *receiver) receiveDatagrams() error {
 	ticker := time.NewTicker(tickInterval)
@@ -64,6 +81,8 @@ func (r *receiver) receiveDatagrams() error {
 	for receivedAt := time.Now(); ; {
 		select {
 		case <-r.closed:
+			return net.ErrClosed
+		case <-r.queue.stopped:
 			return net.ErrClosed
 		case <-ticker.C:
 		}
@@ -85,6 +104,12 @@ func (r *receiver) receiveDatagrams() error {
 			return fmt.Errorf("SRT caller has sent nothing for %v: %w", idleTimeout, io.ErrUnexpectedEOF)
 		} else if err := r.handleTick(now); err != nil {
 			return err
+		}
+		if r.queue.isFull() {
+			r.queue.sendBatch()
+			r.reachedAt = time.Time{} // The caller has had no acknowledgement to answer.
+		} else {
+			r.queue.offerBatch()
 		}
 	}
 }
