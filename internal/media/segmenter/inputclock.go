@@ -25,6 +25,8 @@ type trackOffset struct {
 	offset time.Duration
 	// lastDTS is the highest output time, and duration the step to it. seenAt was inputClock.newest then.
 	lastDTS, duration, seenAt time.Duration
+	// previousDTS is the value of lastDTS before its latest rise.
+	previousDTS time.Duration
 }
 
 // convertFrame also sets frame.FollowsJump.
@@ -40,7 +42,12 @@ func (c *inputClock) convertFrame(frame *elementary.Frame, reportWarning func(ca
 			track.offset -= distance
 			reportWarning(fmt.Sprintf("the timestamps of two tracks are %v apart, so the tracks are aligned by their arrival", distance.Abs().Round(time.Second)))
 		}
-		c.tracks[name], track.lastDTS = track, frame.DTS+track.offset
+		c.tracks[name], track.lastDTS, track.previousDTS = track, frame.DTS+track.offset, frame.DTS+track.offset
+	} else if dts := frame.DTS + track.offset; track.followsOutlier(dts) {
+		// The outlier is already written, so all tracks continue after it, which keeps their distances.
+		c.shiftOffsets(track.lastDTS + elementary.DefaultFrameDuration - dts)
+		frame.FollowsJump = true
+		reportWarning("the timestamp of one frame is over " + maxTimestampStep.String() + " too high, so all tracks have a gap")
 	} else {
 		expectedOffset, previousOffset := track.lastDTS+max(track.duration, c.newest-track.seenAt)-frame.DTS, track.offset
 		canFollow := func(offset time.Duration) bool {
@@ -57,12 +64,24 @@ func (c *inputClock) convertFrame(frame *elementary.Frame, reportWarning func(ca
 		frame.FollowsJump = track.offset != previousOffset
 	}
 	if frame.DTS, frame.PTS = frame.DTS+track.offset, frame.PTS+track.offset; frame.DTS > track.lastDTS {
-		track.lastDTS, track.duration = frame.DTS, min(frame.DTS-track.lastDTS, maxTimestampStep)
+		track.previousDTS, track.lastDTS, track.duration = track.lastDTS, frame.DTS, min(frame.DTS-track.lastDTS, maxTimestampStep)
 	}
 	if c.newest = max(c.newest, frame.DTS); name.IsVideo {
 		c.newestVideo = max(c.newestVideo, frame.DTS)
 	}
 	track.seenAt = c.newest
+}
+
+// followsOutlier reports whether dts is too far below lastDTS, but continues the frame before that.
+func (t *trackOffset) followsOutlier(dts time.Duration) bool {
+	return dts < t.lastDTS-maxTimestampStep && dts >= t.previousDTS
+}
+
+func (c *inputClock) shiftOffsets(shift time.Duration) {
+	c.offset += shift
+	for _, track := range c.tracks {
+		track.offset += shift
+	}
 }
 
 // findNearestOffset lets a track that jumps to the clock of another keep its exact distance from that one.

@@ -109,6 +109,45 @@ func TestIrregularTrackCostsNoFrameOfTheOther(t *testing.T) {
 	}
 }
 
+// delayTrack holds the frames of one track while isDelayed is true for their time, and then writes them together.
+func delayTrack(t *testing.T, ofVideo bool, isDelayed func(at time.Duration) bool) irregularInput {
+	var delayed []elementary.Frame
+	return func(group *Group, frame *elementary.Frame, isVideo bool, at time.Duration) bool {
+		if isVideo != ofVideo {
+			return true
+		}
+		frame.PTS = frame.DTS
+		if delayed = append(delayed, *frame); !isDelayed(at) {
+			for _, frame := range delayed {
+				if err := group.WriteFrame(frame); err != nil {
+					t.Fatal(err)
+				}
+			}
+			delayed = nil
+		}
+		return false
+	}
+}
+
+func TestInterleavingInRunsKeepsSegmentDurations(t *testing.T) {
+	expected := irregularResult{"2 2 2 2 2 2 2 2 2 2 2 2", 600, 600, false}
+	for _, ofVideo := range []bool{false, true} {
+		actual := cutIrregularInput(t, delayTrack(t, ofVideo, func(at time.Duration) bool { return at.Milliseconds()%1200 != 1160 }))
+		if actual != expected {
+			t.Errorf("runs of 1.2 s (video: %t): result = %+v, expected %+v", ofVideo, actual, expected)
+		}
+	}
+}
+
+func TestSingleDelayOfVideoKeepsSegmentDurations(t *testing.T) {
+	actual := cutIrregularInput(t, delayTrack(t, true, func(at time.Duration) bool { return at > 5*time.Second && at < 8500*time.Millisecond }))
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "2 2 2 2 2 2 2 2 2 2 2 2"; actual.segments != expected {
+			t.Errorf("segments = %q, expected %q", actual.segments, expected)
+		}
+	})
+}
+
 // hls.js stops where a video track appears, which has a discontinuity.
 func TestVideoAfterTenSecondsOfAudioIsPlayable(t *testing.T) {
 	for start, expectedCount := range map[time.Duration]int{0: 200, 3 * time.Second: 275} {

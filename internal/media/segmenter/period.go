@@ -87,6 +87,9 @@ type period struct {
 	// silences is how far the other track has advanced since the latest frame of each kind. Unlike a difference
 	// of their clocks, it does not depend on how the tracks are interleaved.
 	silences [kindCount]time.Duration
+	// videoRun is the duration of the latest pictures, if several have arrived without audio between them.
+	// As much audio may follow them before the video counts as paused.
+	videoRun time.Duration
 	// hasLoss is true after a loss of each kind, for audio only up to its next frame.
 	hasLoss [kindCount]bool
 	// endsAtKeyframe is true after a gap, a jump, or a change of the audio.
@@ -159,7 +162,7 @@ func (p *period) getEndTime() time.Duration {
 }
 
 func (p *period) isLedByAudio() bool {
-	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > maxTimestampStep || p.hasLoss[kindVideo])
+	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > p.videoRun+maxTimestampStep || p.hasLoss[kindVideo])
 }
 
 func (p *period) addFrame(frame elementary.Frame) error {
@@ -185,6 +188,9 @@ func (p *period) addFrame(frame elementary.Frame) error {
 		if err != nil {
 			return err
 		}
+		if kind == kindVideo && previous.hasFrame {
+			p.extendVideoRun(dts - previous.dts)
+		}
 		if p.silences[kind] = 0; kind == kindAudio {
 			p.hasLoss[kindAudio] = false
 			if p.main == kindVideo && p.hasStarted {
@@ -196,6 +202,18 @@ func (p *period) addFrame(frame elementary.Frame) error {
 	}
 	p.partBytes, p.segmentBytes = p.partBytes+size, p.segmentBytes+size
 	return p.container.writeFrame(frame)
+}
+
+// extendVideoRun takes the step between the decode times of the latest two pictures, before silences is updated.
+func (p *period) extendVideoRun(step time.Duration) {
+	switch {
+	case p.silences[kindVideo] > 0:
+		p.videoRun = 0
+	case p.videoRun == 0: // The first picture of the run counts with the same duration.
+		p.videoRun = min(2*step, maxTrackSilence/2)
+	default:
+		p.videoRun = min(p.videoRun+step, maxTrackSilence/2)
+	}
 }
 
 func (p *period) startSegment(start time.Duration, index uint64) {
