@@ -28,6 +28,9 @@ type detachableResponse struct {
 // Unwrap serves http.ResponseController.
 func (r *detachableResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
+// IsHeld serves requestbody.IsHeld.
+func (r *detachableResponse) IsHeld() bool { return r.isHeld.Load() }
+
 // detach ends the response. Later writes are discarded, and the body of the request must not be read.
 func (r *detachableResponse) detach() {
 	if !r.isDetached {

@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
 
 const (
@@ -30,6 +31,8 @@ type ticket struct {
 	// rank is 0 for an initialization section, and otherwise the index plus 1.
 	rank       uint64
 	isArriving bool
+	// response tells whether the file is held. The upload budget bounds such tickets, and maxTicketCount the others.
+	response http.ResponseWriter
 
 	// Only the request uses the fields below.
 	receivedAt time.Time
@@ -43,7 +46,13 @@ func (t *ticket) isBefore(other *ticket) bool {
 
 func (e *encoder) addTicket(added *ticket) (err error) {
 	e.updateState(func() {
-		if len(e.tickets) >= maxTicketCount {
+		waitingCount := 0
+		for _, other := range e.tickets {
+			if !requestbody.IsHeld(other.response) {
+				waitingCount++
+			}
+		}
+		if waitingCount >= maxTicketCount && !requestbody.IsHeld(added.response) {
 			err = api.NewProblem(http.StatusTooManyRequests, api.ProblemRateExceeded, "stream %q has %d waiting files; run ffmpeg with -re", e.stream, maxTicketCount)
 		} else {
 			e.tickets = append(e.tickets, added)

@@ -104,7 +104,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist, response *deta
 	if r.losses.recordPlaylist(ctx, last.index); !parsed.hasEnded {
 		return nil
 	}
-	own := &ticket{runName: r.name, rank: last.index + 2, receivedAt: receivedAt}
+	own := &ticket{runName: r.name, rank: last.index + 2, receivedAt: receivedAt, response: response}
 	if err := r.addTicket(own); err != nil {
 		return err
 	}

@@ -189,8 +189,10 @@ func (s *Service) recordRejection(request *http.Request, err error) {
 }
 
 func (s *Service) serveFile(writer *detachableResponse, request *http.Request) error {
-	stream, err := s.authorizeFile(writer, request)
-	if err != nil {
+	check := newKeyCheck(request)
+	defer s.keyWaiters.dequeueCheck(check)
+	stream, err := s.authorizeFile(writer, request, check)
+	if err != nil && !errors.Is(err, errEarlierRequestsQueued) { // A verified file that cannot wait any longer continues.
 		return err
 	}
 	switch request.Method {
@@ -243,7 +245,9 @@ func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, buffered *requestbody.Upload, maxBytes int) ([]byte, error) {
 	body, err := buffered.ReadBody(writer, request, maxBytes)
 	if err == nil {
-		err = s.waitForKey(writer, request, false)
+		check := newKeyCheck(request)
+		check.runName = 0 // The request has passed the queue.
+		err = s.waitForKey(writer, request, check, false)
 	}
 	return body, err
 }
@@ -267,7 +271,7 @@ func (s *Service) servePlaylist(writer *detachableResponse, request *http.Reques
 
 // useMediaBody holds a ticket while the body of request arrives, and while it calls use.
 func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request, source *run, maxBytes int, use func([]byte, *ticket) error) error {
-	own := &ticket{runName: source.name, isArriving: true}
+	own := &ticket{runName: source.name, isArriving: true, response: writer}
 	name := parseFileName(decodeFileName(request.PathValue("file")))
 	if name.pattern != "" {
 		own.rank = name.index + 1

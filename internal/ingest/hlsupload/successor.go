@@ -24,8 +24,11 @@ type processState struct {
 func inheritProcessState(latest *atomic.Pointer[Service]) *processState {
 	if latest == nil || latest.Load() == nil {
 		return &processState{
-			keyWaiters: keyWaiterPools{issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int), answered: make(chan struct{})},
-			heldBytes:  semaphore.NewWeighted(maxHeldBytes), encoders: make(map[encoderKey]*encoder),
+			keyWaiters: keyWaiterPools{
+				issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int),
+				queues: make(map[encoderKey][]*keyCheck), answered: make(chan struct{}),
+			},
+			heldBytes: semaphore.NewWeighted(maxHeldBytes), encoders: make(map[encoderKey]*encoder),
 		}
 	}
 	state := latest.Load().processState

@@ -53,6 +53,7 @@ type keyWaiterPools struct {
 
 	mu           sync.Mutex // Guards the fields below.
 	issuedCounts map[string]int
+	queues       map[encoderKey][]*keyCheck
 	// answered is closed and replaced when etcd has answered a waiter. A file and its playlist then continue together.
 	answered chan struct{}
 }
@@ -71,13 +72,13 @@ func (w *keyWaiterPools) signalAnswer() {
 }
 
 // authorizeFile returns the stream of request. If etcd has not verified its key within saveTimeout, it holds the file.
-func (s *Service) authorizeFile(response *detachableResponse, request *http.Request) (string, error) {
+func (s *Service) authorizeFile(response *detachableResponse, request *http.Request, check *keyCheck) (string, error) {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return "", err
 	}
 	startedAt := time.Now()
-	err = s.waitForKey(response, request, api.MayBeInitializationSection(request))
+	err = s.waitForKey(response, request, check, api.MayBeInitializationSection(request))
 	_, isTransient := getRetryDelay(err)
 	if waitTime := time.Since(startedAt); !isTransient || waitTime < saveTimeout || waitTime >= maxHoldTime ||
 		(request.Method != http.MethodPut && request.Method != http.MethodPost) {
@@ -91,25 +92,25 @@ func (s *Service) authorizeFile(response *detachableResponse, request *http.Requ
 	if readErr != nil {
 		return stream, readErr
 	}
+	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	waiters, byteCount := s.keyWaiters.getWaiters(err), int64(cap(body)+2*requestOverheadBytes)
 	if !waiters.heldBytes.TryAcquire(byteCount) {
 		return stream, err
 	}
 	defer waiters.heldBytes.Release(byteCount)
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	s.holdRequest(response, "etcd has not verified its key")
-	return stream, s.repeatKeyCheck(ctx, request, waiters, err)
+	return stream, s.repeatKeyCheck(ctx, check, waiters, err)
 }
 
 // waitForKey waits for etcd if this server does not know the key. If buffersBody, it reads a body that can be a section before that wait.
-func (s *Service) waitForKey(writer http.ResponseWriter, request *http.Request, buffersBody bool) error {
+func (s *Service) waitForKey(writer http.ResponseWriter, request *http.Request, check *keyCheck, buffersBody bool) error {
 	timeout, stream := saveTimeout, request.PathValue("stream")
 	if api.MayBeInitializationSection(request) { // ffmpeg sends its section only once.
 		timeout = api.InitializationSectionTimeout
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	err := s.verifyKey(ctx, stream, request.PathValue("key"))
+	err := s.verifyKeyInOrder(ctx, check)
 	if _, isTransient := getRetryDelay(err); !isTransient {
 		return err
 	}
@@ -120,22 +121,24 @@ func (s *Service) waitForKey(writer http.ResponseWriter, request *http.Request, 
 		return cmp.Or(refusal, err)
 	}
 	defer release()
-	return s.repeatKeyCheck(ctx, request, waiters, err)
+	return s.repeatKeyCheck(ctx, check, waiters, err)
 }
 
 // repeatKeyCheck returns the first final result, or the latest error once ctx has ended. err is that of the previous check.
-func (s *Service) repeatKeyCheck(ctx context.Context, request *http.Request, waiters keyWaiters, err error) error {
+func (s *Service) repeatKeyCheck(ctx context.Context, check *keyCheck, waiters keyWaiters, err error) error {
+	s.keyWaiters.setRepeating(check, true)
+	defer s.keyWaiters.setRepeating(check, false)
 	for answered := s.keyWaiters.getAnswerSignal(); ; {
 		_ = timing.WaitForChange(ctx, answered, keyRetryDelay) // Acquire reports the end of ctx.
 		if answered = s.keyWaiters.getAnswerSignal(); waiters.checks.Acquire(ctx, 1) != nil {
 			return err
 		}
-		checkErr := s.verifyKey(ctx, request.PathValue("stream"), request.PathValue("key"))
+		checkErr := s.verifyKeyInOrder(ctx, check)
 		waiters.checks.Release(1)
 		if _, isTransient := getRetryDelay(checkErr); !isTransient {
 			s.keyWaiters.signalAnswer()
 			return checkErr
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil || check.isVerified {
 			err = checkErr
 		}
 	}

@@ -21,7 +21,7 @@ const (
 const (
 	// minBodyLimitBytes keeps a low size limit from reducing the number of streams that a node serves.
 	minBodyLimitBytes = 16 << 20
-	// maxStreamUploadCount bounds the requests of one stream, however small their bodies are.
+	// maxStreamUploadCount bounds the requests of one stream, however small their bodies are. Held ones count only as bytes.
 	maxStreamUploadCount = 256
 	// requestOverheadBytes is the charge for the connection and the goroutines of an upload.
 	requestOverheadBytes = 64 << 10
@@ -109,7 +109,7 @@ func (u *Upload) resizeReservation(byteCount int) (aborted []*Upload, isReserved
 	for {
 		var victim *Upload
 		switch {
-		case own.usedBytes > u.budget.streamLimitBytes || len(own.uploads) > maxStreamUploadCount:
+		case own.usedBytes > u.budget.streamLimitBytes || own.countOpenRequests() > maxStreamUploadCount:
 			victim = own.selectVictim(u)
 		case u.pool.usedBytes > u.pool.limitBytes:
 			largestBytes := own.usedBytes
@@ -131,6 +131,21 @@ func (u *Upload) resizeReservation(byteCount int) (aborted []*Upload, isReserved
 		victim.setCharge(0)
 		aborted = append(aborted, victim)
 	}
+}
+
+// IsHeld reports whether the request of writer has got its response, and its body stays in memory for further attempts.
+func IsHeld(writer http.ResponseWriter) bool {
+	holder, canHold := writer.(interface{ IsHeld() bool })
+	return canHold && holder.IsHeld()
+}
+
+func (a *account) countOpenRequests() (requestCount int) {
+	for _, upload := range a.uploads {
+		if !IsHeld(upload.writer) {
+			requestCount++
+		}
+	}
+	return requestCount
 }
 
 // selectVictim returns the incomplete upload whose last byte is the oldest, or nil.

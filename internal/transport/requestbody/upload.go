@@ -1,6 +1,7 @@
 package requestbody
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -24,6 +25,7 @@ type Upload struct {
 	accountName string
 	closed      chan struct{}
 	progressAt  atomic.Pointer[time.Time]
+	writer      http.ResponseWriter // Set before ReadBody adds the upload to its account.
 
 	// Budget.mu guards the fields below.
 	chargedBytes  int
@@ -50,6 +52,7 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 	_ = controller.SetReadDeadline(time.Now().Add(getReadTimeout(request)))
 	interruptRead := func() { _ = controller.SetReadDeadline(time.Now()) }
 	u.progressAt.Store(new(time.Now()))
+	u.writer = writer
 	u.setInterrupt(interruptRead)
 	body, err := u.fillBuffer(request, maxBytes)
 	if isAborted := u.setInterrupt(nil); isAborted {
@@ -61,6 +64,12 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 		return nil, err
 	}
 	_ = controller.SetReadDeadline(time.Time{})
+	if request.ContentLength < 0 && len(body) < initialBufferBytes/2 { // A small body, such as a playlist, can be held for minutes.
+		body = bytes.Clone(body)
+		u.budget.mu.Lock()
+		defer u.budget.mu.Unlock()
+		u.setCharge(cap(body) + requestOverheadBytes)
+	}
 	return body, nil
 }
 
