@@ -209,6 +209,7 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 		}
 		err = p.reviseRejection(err, p.indexedBroadcastID)
 		p.hedgeDelay = request.getRetryHedgeDelay()
+		p.demoteSilentNodes(request)
 		hasUnknownOutcome = hasUnknownOutcome || request.hasUnknownOutcome || isInterruption(err)
 		canRetry := ctx.Err() == nil && p.resolveRejection(err)
 		if canRetry && hasProblemType(err, api.ProblemBroadcastEnded) {
@@ -363,6 +364,24 @@ func (p *Publisher) setUploadURLs(uploadURLs []string, request *hedgedRequest) {
 			p.baseURLs = append(p.baseURLs, baseURL)
 		}
 	}
+}
+
+// demoteSilentNodes lets the next request begin with the nodes that the dropped request has not reached, or that have answered it.
+func (p *Publisher) demoteSilentNodes(request *hedgedRequest) {
+	if request.final != nil || request.refusalCount > 0 { // A node that answers forwards to the current owner.
+		return
+	}
+	var preferred, silent []string
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, baseURL := range p.baseURLs {
+		if index := slices.Index(request.baseURLs, baseURL); index >= 0 && request.nodes[index].attemptCount > 0 && request.nodes[index].retryAt.IsZero() {
+			silent = append(silent, baseURL)
+		} else {
+			preferred = append(preferred, baseURL)
+		}
+	}
+	p.baseURLs = append(preferred, silent...)
 }
 
 func (p *Publisher) newRequest(method, broadcastPath string, hedgeDelay time.Duration) *hedgedRequest {

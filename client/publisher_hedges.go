@@ -22,8 +22,11 @@ func (b *hedgeBudget) limitHedgeDelay(request *hedgedRequest) time.Duration {
 	if request.isHedged && (request.final == request.first || request.isFinalAttemptLate()) {
 		b.debt = min(b.debt+uploadsPerUselessHedge, maxDebt)
 	}
-	if b.debt+uploadsPerUselessHedge > maxDebt {
-		return slowUploadHedgeDelay
+	switch {
+	case b.debt+uploadsPerUselessHedge <= maxDebt:
+		return request.adaptHedgeDelay()
+	case time.Since(request.startedAt) < maxUploadHedgeDelay: // The owner is prompt again, so a failover must end within its 3 s.
+		return 2 * maxUploadHedgeDelay
 	}
-	return request.adaptHedgeDelay()
+	return slowUploadHedgeDelay
 }

@@ -92,3 +92,35 @@ func TestPublisherLeavesASilentOwnerAfterALateRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestPublisherWithAFullBacklogGetsPastThreeSilentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, nil)
+		publisher.options.MaxBacklog = uploadIdleTimeout
+		for _, host := range []string{"owner", "backup", "stopped"} {
+			transport.setNode(host, hangRequest)
+		}
+		transport.setNode("d", acknowledgeUpload)
+		publisher.hedgeDelay = slowUploadHedgeDelay
+		_, _ = publishSegment(t, publisher)
+		if _, err := publishSegment(t, publisher); err != nil {
+			t.Errorf("second PublishSegment = %v after the requests %v, expected success", err, listAttempts(transport))
+		}
+	})
+}
+
+func TestFailoverIsInTimeAfterTwoShortStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publisher, transport := startPublisher(t, nil)
+		for _, delay := range []time.Duration{1800 * time.Millisecond, 0, 1800 * time.Millisecond, 0} {
+			for _, host := range []string{"owner", "backup", "stopped", "d"} {
+				transport.setNode(host, newSlowUploadNode(0, delay))
+			}
+			_, _ = publishSegment(t, publisher)
+		}
+		transport.setNode("owner", hangRequest)
+		if elapsed, err := publishSegment(t, publisher); err != nil || elapsed >= 3*time.Second {
+			t.Errorf("failover = %v after %v, expected success within 3s", err, elapsed)
+		}
+	})
+}
