@@ -13,7 +13,7 @@
 | A shared discontinuity at the next number | It is late, and the new format needs its map at once |
 | `EXT-X-GAP` for the short segment | Its parts are listed already |
 
-**Fix.** The owner stores a count for each rendition (`ExtraDiscontinuityCount`), and a rendition whose count is behind gets a tag at its next number. So the counts differ only while those segments do.
+**First fix**, since [replaced](bug-variants-differ-in-discontinuity-sequence.md). The owner stores a count for each rendition (`ExtraDiscontinuityCount`), and a rendition whose count is behind gets a tag at its next number. So the counts differ only while those segments do.
 Live responses, listings and clips take their marker from `Info.IsDiscontinuous`.
 
 Three errors beside gaps went with it. A gap had an `EXT-X-MAP` that got 404; the map now precedes the first segment with content. A newest gap removed `EXT-X-PART-INF`.

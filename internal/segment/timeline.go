@@ -18,25 +18,22 @@ type Timeline struct {
 	PeakBitrateBps int64 `json:",omitzero"`
 	// DurationPeaks covers all segments of the stream up to this one.
 	DurationPeaks DurationPeaks `json:",omitzero"`
-	// HasExtraDiscontinuity is true if a playlist marks the segment although Info.Discontinuity is false. The rendition has then lost
-	// content that no gap covers, or follows one that has: the variants of a stream need the same discontinuity sequence numbers.
-	HasExtraDiscontinuity bool `json:",omitzero"`
-	// ExtraDiscontinuityCount is the number of such segments in the rendition, up to and including this one.
-	ExtraDiscontinuityCount uint64 `json:",omitzero"`
+	// AwaitsDiscontinuity is true from a loss in this rendition up to the next Info.Discontinuity. Another rendition had begun
+	// these numbers without one, and the variants of a stream need the same discontinuity sequence numbers.
+	AwaitsDiscontinuity bool `json:",omitzero"`
 }
 
 // IsDiscontinuous reports whether the segment does not continue the previous content of its rendition.
 func (i *Info) IsDiscontinuous() bool { return i.Discontinuity || i.FollowsGap }
 
-// GetDiscontinuitySequence returns the HLS discontinuity sequence number of the segment.
-func (i *Info) GetDiscontinuitySequence() uint64 {
-	return i.DiscontinuityCount + i.ExtraDiscontinuityCount
-}
+// HasGapTag reports whether a live playlist lists the segment with EXT-X-GAP. One that AwaitsDiscontinuity has content, but
+// its timestamps and format may not match its discontinuity sequence.
+func (i *Info) HasGapTag() bool { return i.IsGap || i.AwaitsDiscontinuity }
 
 // HasDiscontinuityTag reports whether EXT-X-DISCONTINUITY precedes the segment in a live playlist. A segment that
-// IsDiscontinuous has that tag, or follows an EXT-X-GAP.
+// IsDiscontinuous has that tag, or has or follows an EXT-X-GAP.
 func (i *Info) HasDiscontinuityTag() bool {
-	return i.Discontinuity && i.DiscontinuityCount > 0 || i.HasExtraDiscontinuity
+	return i.Discontinuity && i.DiscontinuityCount > 0
 }
 
 // GetMediaSequence returns the HLS media sequence number of the segment.

@@ -187,10 +187,11 @@ func TestLossOfOneRenditionGetsADiscontinuityTagInAll(t *testing.T) {
 		server.publishRenditions(t, 2, listTestRenditions()...)
 		server.endBroadcast(t, "a")
 		server.expectSaved(t, "b", 0, http.StatusCreated, 4)
-		for rendition, expected := range map[string][]uint64{"low": {0, 1, 1, 2}, "high": {0, 0, 1, 2}, "audio": {0, 0, 1, 2}} {
+		for rendition, expected := range map[string][]uint64{"low": {0, 0, 1, 2}, "high": {0, 0, 1, 2}, "audio": {0, 0, 1, 2}} {
 			for index, sequence := range expected {
 				read := server.readRendition(t, rendition, uint64(index+1))
-				if read.GetDiscontinuitySequence() != sequence || read.HasDiscontinuityTag() != (sequence > expected[max(index-1, 0)]) {
+				if read.DiscontinuityCount != sequence || read.HasGapTag() != (rendition == "low" && index == 1) ||
+					read.HasDiscontinuityTag() != (sequence > expected[max(index-1, 0)]) {
 					t.Errorf("segment %d of %s = %+v, expected discontinuity sequence %d", index+1, rendition, read.Info, sequence)
 				}
 			}

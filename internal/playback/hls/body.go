@@ -77,7 +77,7 @@ func (s *Service) serveInitialization(
 		return explainEmptyWindow(path.stream, snapshot)
 	}
 	var body []byte
-	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.GetDiscontinuitySequence() == discontinuityCount {
+	if open := snapshot.GetOpenSuccessor(); open != nil && open.Info.DiscontinuityCount == discontinuityCount && !open.Info.HasGapTag() {
 		body = open.Parts[0].Body
 	} else if number, err := s.catalog.findDiscontinuitySequence(s.catalog.selectIndexKey(path.key, path.rendition, snapshot), snapshot, discontinuityCount); err != nil {
 		return err

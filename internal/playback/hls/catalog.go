@@ -134,7 +134,7 @@ func (i *streamIndex) addSnapshot(snapshot *replica.Snapshot) *segment.Segment {
 }
 
 // collectSegments returns up to maxCount consecutive segments of the window from firstNumber, and at least
-// newest. It stops at a jump of the media or discontinuity sequence numbers, which no tag can express, and at a change
+// newest. It stops at a jump of the media sequence numbers, which no tag can express, and at a change
 // of container, because no tag ends EXT-X-MAP. hasHole is true if it has stopped at a segment that is not known.
 func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint64, maxCount int) (infos []segment.Info, hasHole bool) {
 	firstNumber = max(firstNumber, newest.WindowStart, i.expiredBelow, 1)
@@ -143,23 +143,13 @@ func (i *streamIndex) collectSegments(newest *segment.Segment, firstNumber uint6
 		previous, isKnown := i.segments[oldest.PreviousNumber]
 		duration += previous.Duration
 		if hasHole = !isKnown; hasHole || duration > maxListedDuration || isMP4(previous) != isMP4(newest.Info) ||
-			!continuesSequences(&previous, &oldest) {
+			previous.GetMediaSequence()+1 != oldest.GetMediaSequence() {
 			break
 		}
 		infos, oldest = append(infos, previous), previous
 	}
 	slices.Reverse(infos)
 	return infos, hasHole
-}
-
-// continuesSequences reports whether next can follow previous in a playlist. Their extra discontinuities can differ if a new
-// broadcast lacks the rendition.
-func continuesSequences(previous, next *segment.Info) bool {
-	extraCount := previous.ExtraDiscontinuityCount
-	if next.HasExtraDiscontinuity {
-		extraCount++
-	}
-	return previous.GetMediaSequence()+1 == next.GetMediaSequence() && extraCount == next.ExtraDiscontinuityCount
 }
 
 // shareSegments is collectSegments without a maxCount. All sessions share the result, which is read-only: a copy
@@ -204,15 +194,15 @@ func (c *catalog) findDiscontinuitySequence(key cluster.ReplicaKey, snapshot *re
 	defer c.mu.Unlock()
 	index := c.useIndex(key)
 	newest := index.addSnapshot(snapshot)
-	if newest.GetDiscontinuitySequence() == discontinuityCount && !newest.IsGap {
+	if newest.DiscontinuityCount == discontinuityCount && !newest.HasGapTag() {
 		return newest.Number, nil
 	}
 	for _, known := range index.segments {
-		if known.GetDiscontinuitySequence() == discontinuityCount && !known.IsGap {
+		if known.DiscontinuityCount == discontinuityCount && !known.HasGapTag() {
 			number = max(number, known.Number)
 		}
 	}
-	if number == 0 && discontinuityCount <= newest.GetDiscontinuitySequence() && index.completeThrough+1 < newest.Number {
+	if number == 0 && discontinuityCount <= newest.DiscontinuityCount && index.completeThrough+1 < newest.Number {
 		return 0, errListingNeeded
 	}
 	return number, nil

@@ -105,7 +105,7 @@ func (l partList) appendWholeParts(playlist []byte, number uint64, names fileNam
 	for _, whole := range l.whole {
 		if whole.Number == number {
 			for _, part := range whole.Parts {
-				playlist = appendPart(playlist, number, part, names)
+				playlist = appendPart(playlist, &whole.Info, part, names)
 			}
 		}
 	}
@@ -119,7 +119,7 @@ func (l partList) appendOpenParts(playlist []byte, newest segment.Info, needsMap
 		playlist, _ = appendSegmentTags(playlist, l.open.Info, needsMap, names)
 		number = l.open.Info.Number
 		for _, part := range l.open.Parts {
-			playlist = appendPart(playlist, number, part.PartInfo, names)
+			playlist = appendPart(playlist, &l.open.Info, part.PartInfo, names)
 		}
 	}
 	playlist = fmt.Appendf(playlist, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s%d.%d%s\"\n", names.prefix, number, l.countOpenParts(), names.suffix)
@@ -141,9 +141,11 @@ func (l partList) appendRenditionReports(playlist []byte, newest segment.Info, n
 	return playlist
 }
 
-func appendPart(playlist []byte, number uint64, part segment.PartInfo, names fileNames) []byte {
-	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%s%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), names.prefix, number, part.Index, names.suffix)
-	if part.IsIndependent {
+func appendPart(playlist []byte, parent *segment.Info, part segment.PartInfo, names fileNames) []byte {
+	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%s%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), names.prefix, parent.Number, part.Index, names.suffix)
+	if parent.HasGapTag() {
+		playlist = append(playlist, ",GAP=YES"...)
+	} else if part.IsIndependent {
 		playlist = append(playlist, ",INDEPENDENT=YES"...)
 	}
 	return append(playlist, '\n')

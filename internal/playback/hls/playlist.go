@@ -51,7 +51,7 @@ func formatMultivariantPlaylist(initial pathway, variants []variant, backups []p
 // gohlslib cannot write a second EXT-X-MAP, which a broadcaster's restart needs.
 func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	first, parts := listed.infos[0], listed.parts
-	discontinuitySequence := first.GetDiscontinuitySequence()
+	discontinuitySequence := first.DiscontinuityCount
 	if first.HasDiscontinuityTag() {
 		discontinuitySequence--
 	}
@@ -73,7 +73,7 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 	for _, info := range listed.infos {
 		playlist, needsMap = appendSegmentTags(playlist, info, needsMap, names)
 		playlist = parts.appendWholeParts(playlist, info.Number, names)
-		if info.IsGap {
+		if info.HasGapTag() {
 			playlist = append(playlist, "#EXT-X-GAP\n"...)
 		}
 		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
@@ -98,8 +98,8 @@ func appendSegmentTags(playlist []byte, info segment.Info, needsMap bool, names 
 	if info.HasDiscontinuityTag() {
 		playlist, needsMap = append(playlist, "#EXT-X-DISCONTINUITY\n"...), true
 	}
-	if isMP4(info) && needsMap && !info.IsGap {
-		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%s%d.mp4\"\n", names.prefix, initializationPrefix, info.GetDiscontinuitySequence())
+	if isMP4(info) && needsMap && !info.HasGapTag() {
+		playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=\"%s%s%d.mp4\"\n", names.prefix, initializationPrefix, info.DiscontinuityCount)
 	}
-	return playlist, needsMap && info.IsGap
+	return playlist, needsMap && info.HasGapTag()
 }

@@ -12,18 +12,24 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-func TestLossOfOneRenditionHasATagAndItsOwnMap(t *testing.T) {
+func TestSegmentThatAwaitsADiscontinuityIsListedAsAGap(t *testing.T) {
 	f := newRenditionFixture(t)
 	f.saveSegments(1, func(saved *segment.Segment) { saved.ContentType = media.ContentTypeMP4 })
-	f.saveSegments(1, func(saved *segment.Segment) { saved.HasExtraDiscontinuity, saved.ExtraDiscontinuityCount = true, 1 })
-	f.saveSegments(1, func(saved *segment.Segment) { saved.HasExtraDiscontinuity = false })
+	f.saveSegments(1, func(saved *segment.Segment) { saved.AwaitsDiscontinuity = true })
+	f.saveSegments(1, func(saved *segment.Segment) { saved.AwaitsDiscontinuity, saved.Discontinuity = false, true })
 	requireLines(t, f.sendGet(f.buildPath(1, "low~media.m3u8")).Body.String(), `#EXT-X-DISCONTINUITY-SEQUENCE:0`,
-		`low~1.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI="low~init-1.mp4"\n#EXTINF:2.000,\nlow~2.m4s\n#EXTINF:2.000,`)
-	requireLines(t, f.sendGet(f.buildPath(3, "low~media.m3u8")).Body.String(), `#EXT-X-DISCONTINUITY-SEQUENCE:1`)
+		`low~1.m4s\n#EXT-X-GAP\n#EXTINF:2.000,\nlow~2.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI="low~init-1.mp4"`)
+}
 
-	// A new broadcast lacks the rendition, and its default has not had that tag.
-	f.saveSegments(1, func(saved *segment.Segment) { saved.Discontinuity, saved.ExtraDiscontinuityCount = true, 0 })
-	requireLines(t, f.sendGet(f.buildPath(3, "low~media.m3u8")).Body.String(), `#EXT-X-MEDIA-SEQUENCE:4`)
+func TestPartsThatAwaitADiscontinuityAreListedAsGaps(t *testing.T) {
+	f := newRenditionFixture(t)
+	f.savePartedSegment()
+	f.saved[0].AwaitsDiscontinuity = true
+	f.saveOpenParts(1, func(info *segment.Info) { info.AwaitsDiscontinuity = true })
+	playlist := f.sendGet(f.buildPath(1, "low~media.m3u8") + "?part_target=500").Body.String()
+	if partCount := strings.Count(playlist, "#EXT-X-PART:"); partCount < 2 || strings.Count(playlist, ",GAP=YES") != partCount {
+		t.Errorf("playlist = %s, expected GAP=YES on every part", playlist)
+	}
 }
 
 func TestGapHasNoMapAndKeepsThePartTarget(t *testing.T) {

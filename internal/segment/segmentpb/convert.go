@@ -11,7 +11,7 @@ func EncodeTimeline(timeline segment.Timeline) *Timeline {
 	message := &Timeline{
 		ProgramTimeNanos: timeline.ProgramTimeNanos, SequenceOffset: timeline.SequenceOffset,
 		WindowStart: timeline.WindowStart, PeakBitrateBps: timeline.PeakBitrateBps,
-		HasExtraDiscontinuity: timeline.HasExtraDiscontinuity, ExtraDiscontinuityCount: timeline.ExtraDiscontinuityCount,
+		AwaitsDiscontinuity: timeline.AwaitsDiscontinuity,
 	}
 	for _, peak := range timeline.DurationPeaks {
 		if peak.Seconds != 0 {
@@ -26,7 +26,7 @@ func DecodeTimeline(message *Timeline) segment.Timeline {
 	timeline := segment.Timeline{
 		ProgramTimeNanos: message.GetProgramTimeNanos(), SequenceOffset: message.GetSequenceOffset(),
 		WindowStart: message.GetWindowStart(), PeakBitrateBps: message.GetPeakBitrateBps(),
-		HasExtraDiscontinuity: message.GetHasExtraDiscontinuity(), ExtraDiscontinuityCount: message.GetExtraDiscontinuityCount(),
+		AwaitsDiscontinuity: message.GetAwaitsDiscontinuity(),
 	}
 	peaks := message.GetDurationPeaks()
 	for index := range min(len(peaks), len(timeline.DurationPeaks)) {

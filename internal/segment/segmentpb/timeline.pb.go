@@ -23,16 +23,15 @@ const (
 
 // Timeline is segment.Timeline.
 type Timeline struct {
-	state                   protoimpl.MessageState `protogen:"open.v1"`
-	ProgramTimeNanos        int64                  `protobuf:"varint,1,opt,name=program_time_nanos,json=programTimeNanos,proto3" json:"program_time_nanos,omitempty"`
-	SequenceOffset          uint64                 `protobuf:"varint,2,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
-	WindowStart             uint64                 `protobuf:"varint,3,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
-	PeakBitrateBps          int64                  `protobuf:"varint,4,opt,name=peak_bitrate_bps,json=peakBitrateBps,proto3" json:"peak_bitrate_bps,omitempty"`
-	DurationPeaks           []*DurationPeak        `protobuf:"bytes,5,rep,name=duration_peaks,json=durationPeaks,proto3" json:"duration_peaks,omitempty"`
-	HasExtraDiscontinuity   bool                   `protobuf:"varint,6,opt,name=has_extra_discontinuity,json=hasExtraDiscontinuity,proto3" json:"has_extra_discontinuity,omitempty"`
-	ExtraDiscontinuityCount uint64                 `protobuf:"varint,7,opt,name=extra_discontinuity_count,json=extraDiscontinuityCount,proto3" json:"extra_discontinuity_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ProgramTimeNanos    int64                  `protobuf:"varint,1,opt,name=program_time_nanos,json=programTimeNanos,proto3" json:"program_time_nanos,omitempty"`
+	SequenceOffset      uint64                 `protobuf:"varint,2,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
+	WindowStart         uint64                 `protobuf:"varint,3,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	PeakBitrateBps      int64                  `protobuf:"varint,4,opt,name=peak_bitrate_bps,json=peakBitrateBps,proto3" json:"peak_bitrate_bps,omitempty"`
+	DurationPeaks       []*DurationPeak        `protobuf:"bytes,5,rep,name=duration_peaks,json=durationPeaks,proto3" json:"duration_peaks,omitempty"`
+	AwaitsDiscontinuity bool                   `protobuf:"varint,6,opt,name=awaits_discontinuity,json=awaitsDiscontinuity,proto3" json:"awaits_discontinuity,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -100,18 +99,11 @@ func (x *Timeline) GetDurationPeaks() []*DurationPeak {
 	return nil
 }
 
-func (x *Timeline) GetHasExtraDiscontinuity() bool {
+func (x *Timeline) GetAwaitsDiscontinuity() bool {
 	if x != nil {
-		return x.HasExtraDiscontinuity
+		return x.AwaitsDiscontinuity
 	}
 	return false
-}
-
-func (x *Timeline) GetExtraDiscontinuityCount() uint64 {
-	if x != nil {
-		return x.ExtraDiscontinuityCount
-	}
-	return 0
 }
 
 type DurationPeak struct {
@@ -170,15 +162,14 @@ var File_internal_segment_segmentpb_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_segment_segmentpb_timeline_proto_rawDesc = "" +
 	"\n" +
-	")internal/segment/segmentpb/timeline.proto\x12\x0fbitlark.segment\"\xe8\x02\n" +
+	")internal/segment/segmentpb/timeline.proto\x12\x0fbitlark.segment\"\xa7\x02\n" +
 	"\bTimeline\x12,\n" +
 	"\x12program_time_nanos\x18\x01 \x01(\x03R\x10programTimeNanos\x12'\n" +
 	"\x0fsequence_offset\x18\x02 \x01(\x04R\x0esequenceOffset\x12!\n" +
 	"\fwindow_start\x18\x03 \x01(\x04R\vwindowStart\x12(\n" +
 	"\x10peak_bitrate_bps\x18\x04 \x01(\x03R\x0epeakBitrateBps\x12D\n" +
-	"\x0eduration_peaks\x18\x05 \x03(\v2\x1d.bitlark.segment.DurationPeakR\rdurationPeaks\x126\n" +
-	"\x17has_extra_discontinuity\x18\x06 \x01(\bR\x15hasExtraDiscontinuity\x12:\n" +
-	"\x19extra_discontinuity_count\x18\a \x01(\x04R\x17extraDiscontinuityCount\"I\n" +
+	"\x0eduration_peaks\x18\x05 \x03(\v2\x1d.bitlark.segment.DurationPeakR\rdurationPeaks\x121\n" +
+	"\x14awaits_discontinuity\x18\x06 \x01(\bR\x13awaitsDiscontinuity\"I\n" +
 	"\fDurationPeak\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +

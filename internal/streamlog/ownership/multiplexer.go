@@ -178,12 +178,7 @@ func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLos
 			},
 		}}
 		continuePeakBitrate(&section, previous)
-		isLossUnmarked := hasLostContent || previous.IsClosedShort()
-		section.HasExtraDiscontinuity = !pending.Discontinuity && (isLossUnmarked || m.lacksDiscontinuity(previous))
-		section.ExtraDiscontinuityCount = previous.ExtraDiscontinuityCount
-		if section.HasExtraDiscontinuity {
-			section.ExtraDiscontinuityCount++
-		}
+		section.AwaitsDiscontinuity = !pending.Discontinuity && (hasLostContent || previous.IsClosedShort() || previous.AwaitsDiscontinuity)
 	}
 	section.Epoch = m.stream.record.Epoch
 	section.PositionOffset = m.position - section.Number
@@ -191,10 +186,12 @@ func (m *multiplexer) openSection(renditionIndex int, contentType string, hasLos
 	return section
 }
 
-// lacksDiscontinuity reports whether the playlist of another rendition has had more discontinuities than that which ends with tail.
-func (m *multiplexer) lacksDiscontinuity(tail metadata.Section) bool {
-	return slices.ContainsFunc(m.header.Multiplex.Tails, func(other metadata.Section) bool {
-		return other.ExtraDiscontinuityCount > tail.ExtraDiscontinuityCount
+// needsSharedDiscontinuity reports whether a rendition of multiplex, which may be nil, awaits a discontinuity that no pending number has.
+func needsSharedDiscontinuity(multiplex *metadata.Multiplex) bool {
+	return multiplex != nil && slices.ContainsFunc(multiplex.Tails, func(tail metadata.Section) bool {
+		return tail.AwaitsDiscontinuity && !slices.ContainsFunc(multiplex.Pending, func(pending metadata.PendingNumber) bool {
+			return pending.Discontinuity && pending.Number > tail.Number
+		})
 	})
 }
 

@@ -43,7 +43,7 @@ func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) 
 	number := s.getNextNumber()
 	isSameBroadcast := previous.BroadcastID == upload.BroadcastID
 	continues := isSameBroadcast && previous.Index+1+upload.UnusedIndexCount == upload.Index && previous.Number+1 == number &&
-		!previous.IsClosedShort() && !upload.hasDiscontinuity()
+		!previous.IsClosedShort() && !upload.hasDiscontinuity() && !needsSharedDiscontinuity(previous.Multiplex)
 	section := metadata.Section{
 		Info: segment.Info{
 			Number: number, PreviousNumber: previous.GetWholeNumber(), Discontinuity: !continues && number > 1, ContentType: upload.ContentType,
@@ -54,7 +54,6 @@ func (a *appender) beginSegment(previous metadata.EntryHeader, upload *Request) 
 	section.Timeline = a.beginTimeline(previous.Info, section.Info, upload.Duration)
 	continuePeakBitrate(&section, previous.Section)
 	section.DiscontinuityCount = countDiscontinuities(previous.Info, section.Info)
-	section.ExtraDiscontinuityCount = previous.GetRenditionTail(0).ExtraDiscontinuityCount
 	return section
 }
 

@@ -1,0 +1,21 @@
+# Variants began one discontinuity sequence at different segments
+
+**Found by** an independent, model-run test of HLS renditions. **Fixed.**
+
+**How it showed.** After one rendition's discontinuity, 4 of 4 hls.js players behind the live edge skipped or repeated 2 s at a switch.
+If the next broadcast lacked that rendition, a sequence number was used twice, and a listed `init-1.mp4` changed its bytes.
+
+**Cause.** The [first fix](bug-hls-hides-loss-of-one-rendition.md) tagged the lossy rendition at once and the others at their next number. hls.js equates the first segments of a sequence.
+
+| Option | Why not |
+|---|---|
+| Continue a new broadcast from the highest count | One tag raises a sequence by one, so the other playlists would start afresh. It leaves the switch wrong |
+| Tag the other renditions at the same number | Their entries are listed already |
+| List the content until a later shared tag | Its timestamps and format may not match its map |
+
+**Fix.** There is one count again. The owner gives all renditions a discontinuity at the first number that none has begun. Until then the lossy rendition's segments
+have `AwaitsDiscontinuity`, and live playlists list them and their parts as gaps. 0 of 4 players skipped or repeated media, and no map changed in 10 sequences of broadcasts.
+
+**Cost.** Live HLS playlists omit one saved segment of the lossy rendition, plus its lag. The live endpoint and clips keep those segments, but now have the shared discontinuity in every rendition.
+
+**Tests.** `TestLossOfOneRenditionGetsADiscontinuityTagInAll`, `TestSegmentThatAwaitsADiscontinuityIsListedAsAGap` and `TestPartsThatAwaitADiscontinuityAreListedAsGaps`.
