@@ -117,7 +117,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	hub := replica.New(replica.Options{
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: keyedWindow{s}, Leases: s.leases,
 		IsSegmentStored: keyedWindow{s}.isSegmentStored, InspectFormat: inspectFormat,
-		ChargeEgress: scheduler.ChargeBytes, ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
+		ChargeEgress: scheduler.ChargeBytes, GetEgressBacklog: scheduler.GetBacklog,
+		ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub

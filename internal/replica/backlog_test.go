@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"bitlark.example/bitlark/internal/replica/replicapb"
 )
 
 func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *testing.T) {
@@ -27,6 +29,32 @@ func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *te
 		assertEqual(t, "overflows", testutil.ToFloat64(hub.metrics.queueOverflows), 0)
 		if unsent, charged := hub.segmentMessenger.CountUnsentBytes("g"), int(c.chargedBytes.Load()); unsent+charged < 80*len(body) || charged >= unsent {
 			t.Errorf("unsent bytes = %d and charged bytes = %d, expected a segment of 80 streams, and only the network's buffer", unsent, charged)
+		}
+		c.killServer("owner") // The test's network would copy the queue.
+	})
+}
+
+func TestBacklogOfAPeerBuildsNoDeficitAheadOfViewers(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		hub, body := c.hubs["owner"], make([]byte, 1_500_000)
+		var linkReadyAt time.Time
+		var maxDeficit time.Duration
+		options := hub.options
+		options.GetEgressBacklog = func() time.Duration { return max(time.Until(linkReadyAt), 0) }
+		options.ChargeEgress = func(byteCount int) { // The capacity is 1 Gbit/s.
+			linkReadyAt = time.Now().Add(options.GetEgressBacklog() + time.Duration(8*byteCount))
+			maxDeficit = max(maxDeficit, options.GetEgressBacklog())
+		}
+		handler := segmentHandler{&Hub{options: options, metrics: hub.metrics, lifetime: t.Context(), segmentMessenger: hub.segmentMessenger}}
+		c.network.isolateServer("f")
+		for range 100 {
+			hub.segmentMessenger.SendMessage("f", &replicapb.Segment{}, body)
+		}
+		for range 100 {
+			handler.HandleWrite("f", len(body))
+		}
+		if maxDeficit > 100*time.Millisecond {
+			t.Errorf("largest deficit of the link = %v, expected at most 100ms", maxDeficit)
 		}
 		c.killServer("owner") // The test's network would copy the queue.
 	})

@@ -51,6 +51,8 @@ type Options struct {
 	// ChargeEgress is called with the payload size of each segment sent to another server. It
 	// must not block or call the Hub.
 	ChargeEgress func(bytes int)
+	// GetEgressBacklog, unless nil, returns the link time of the bytes that are charged, or that viewers wait for.
+	GetEgressBacklog func() time.Duration
 	// ResumeWaiters, unless nil, is called after a Snapshot.Changed has been closed, with the new newest
 	// segment or nil. It must not block or call the Hub.
 	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)

@@ -9,10 +9,13 @@ import (
 	"bitlark.example/bitlark/internal/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
 	maxBatchControls = 1024
+	// maxYieldFactor leaves a peer's backlog half of a busy link.
+	maxYieldFactor = 2
 )
 
 // link is the state that all streams share for one peer. It ends with the control session.
@@ -179,8 +182,14 @@ func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
 	}
 }
 
-// HandleWrite implements peer.WriteHandler.
-func (h segmentHandler) HandleWrite(payloadByteCount int) {
+// HandleWrite implements peer.WriteHandler. A peer's backlog yields the link to viewers, because no delivery starts until
+// the charged bytes have had their link time.
+func (h segmentHandler) HandleWrite(to cluster.NodeID, payloadByteCount int) {
+	if h.options.GetEgressBacklog != nil && h.segmentMessenger.CountUnsentBytes(to) > maxCatchUpBacklogBytes {
+		self, _ := h.options.Roster.GetRoster().GetMember(h.options.Self)
+		linkTime := time.Duration(8 * float64(payloadByteCount) / float64(max(self.CapacityBps, 1)) * float64(time.Second))
+		timing.SleepFor(h.lifetime, min(h.options.GetEgressBacklog(), maxYieldFactor*linkTime, timeouts.ProofInterval))
+	}
 	h.options.ChargeEgress(payloadByteCount)
 	h.metrics.sentBytes.Add(float64(payloadByteCount))
 }

@@ -29,8 +29,8 @@ type ProgressHandler interface {
 
 // WriteHandler is a Handler that accounts for the bytes that leave this node, which a discarded queue never does.
 type WriteHandler interface {
-	// HandleWrite precedes the write of each message with a payload.
-	HandleWrite(payloadByteCount int)
+	// HandleWrite precedes the write of each message with a payload, and may delay it briefly.
+	HandleWrite(to cluster.NodeID, payloadByteCount int)
 }
 
 // Messenger exchanges messages of one protocol with other nodes. Messages arrive at most once,

@@ -226,7 +226,7 @@ func (s *session) writeFrames(connection net.Conn) error {
 		for index, message := range frames {
 			lastWriteAt = time.Now()
 			if handler, isObserved := s.messenger.handler.(WriteHandler); isObserved && len(message.payload) > 0 {
-				handler.HandleWrite(len(message.payload))
+				handler.HandleWrite(s.peer, len(message.payload))
 			}
 			if err := writeFrame(writer, message); err != nil {
 				return err
