@@ -70,6 +70,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ingress-audio-changes](ingress-audio-changes.md): Audio that starts or changes between keyframes, and the wait of a reconnect
 - [ingress-container](ingress-container.md): The container of the ingress's segments
 - [ingress-cost](ingress-cost.md): The cost of the ingress
+- [ingress-media-model](ingress-media-model.md): What the ingress may assume about media
 - [ingress-protocols](ingress-protocols.md): The ingress's protocols and its place in the cluster
 - [ingress-srt-receiver](ingress-srt-receiver.md): An SRT receiver without the library's goroutines
 - [interim-copies](interim-copies.md): A second copy without etcd
@@ -98,6 +99,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ownership-protocol](ownership-protocol.md): Ownership protocol
 - [pacing-cost](pacing-cost.md): The CPU time of BBR's pacing
 - [packet-cutting](packet-cutting.md): Cutting MPEG-TS between packets
+- [packet-queue-recovery](packet-queue-recovery.md): Recovery behind a packet queue
 - [packet-shortage](packet-shortage.md): A shortage of packets behind a deep queue
 - [parts-cpu](parts-cpu.md): The CPU time of parts
 - [parts-delivery](parts-delivery.md): Publishing and delivering parts
@@ -145,6 +147,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [rules-and-their-costs](rules-and-their-costs.md): What each rule against losses and wrong answers costs
 - [save-backpressure](save-backpressure.md): Saves wait for viewers
 - [save-connections](save-connections.md): Four connections for the saves of a pair
+- [save-overload](save-overload.md): Saves recover from an overload
 - [scale-after-the-redesign](scale-after-the-redesign.md): Scale after the redesign
 - [scale-runs](scale-runs.md): Climbing to full scale
 - [segment-log](segment-log.md): Segment log
@@ -179,20 +182,28 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [viewer-retry-policy](viewer-retry-policy.md): One retry policy for the viewer
 - [watch-page-latency](watch-page-latency.md): The watch page's latency
 - [watch-page](watch-page.md): The watch page's first frame, raids and position
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes
 
 ## Bugs
 
+- [bug-add-member-stops-single-etcd](bug-add-member-stops-single-etcd.md): A mistyped `add-member` stopped an etcd of one member
 - [bug-admin-reads-in-a-partition](bug-admin-reads-in-a-partition.md): Admin reads in a partition were stale without a mark, and slow
 - [bug-admission-hold-in-partition](bug-admission-hold-in-partition.md): A partition lets new viewers pass displaced ones (partly open)
+- [bug-alert-misses-refusals-at-servers](bug-alert-misses-refusals-at-servers.md): The alert for refused viewers missed joins at servers
+- [bug-answers-without-a-lease](bug-answers-without-a-lease.md): Nodes without etcd refused public streams and sent canceled raids
+- [bug-audio-destroys-video](bug-audio-destroys-video.md): Valid audio destroyed the video
 - [bug-backlog-newest-late](bug-backlog-newest-late.md): The newest segment of a backlog was late (partly open)
 - [bug-batch-exceeds-request-size](bug-batch-exceeds-request-size.md): Large stream records could fail a whole batch of etcd writes
+- [bug-bitrate-limit-logged-as-outage](bug-bitrate-limit-logged-as-outage.md): An encoder above the bitrate limit was logged as an outage of the cluster
 - [bug-both-copies-on-one-host](bug-both-copies-on-one-host.md): Both copies stayed on one host
 - [bug-broadcast-stops-without-etcd](bug-broadcast-stops-without-etcd.md): A running broadcast stopped without etcd
 - [bug-canceled-raid-followed](bug-canceled-raid-followed.md): A takedown started its raid, and the Go viewer followed canceled raids
 - [bug-canceled-upload-saved](bug-canceled-upload-saved.md): A canceled upload was saved without `ErrOutcomeUnknown`
 - [bug-checker-excuses](bug-checker-excuses.md): The checkers excused more than the promises do
 - [bug-chromium-stops-after-backlog](bug-chromium-stops-after-backlog.md): Chromium's own player stopped after a broadcaster's silence (partly open)
+- [bug-clip-joins-different-tracks](bug-clip-joins-different-tracks.md): `clip.m3u8` joins broadcasts with different tracks (open)
 - [bug-clock-step-skips](bug-clock-step-skips.md): A forward clock step skipped segments or dropped a viewer (partly open)
+- [bug-cold-start-after-compaction](bug-cold-start-after-compaction.md): A member that was down across a compaction causes a cold start (open)
 - [bug-competitor-at-failover](bug-competitor-at-failover.md): A competitor replaced a broadcast when the owner paused
 - [bug-copies-outside-restored-record](bug-copies-outside-restored-record.md): Copies from before a restore were not repaired once their record was usable
 - [bug-cpu-shortage](bug-cpu-shortage.md): A server that lacks CPU time delivers late
@@ -201,10 +212,13 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
 - [bug-diverged-etcd-members](bug-diverged-etcd-members.md): etcd members with different histories served as one cluster
 - [bug-documents-contradict-product](bug-documents-contradict-product.md): The documents contradicted the product
+- [bug-drain-beside-disk-fault](bug-drain-beside-disk-fault.md): A drain beside a full disk stopped every broadcast
 - [bug-drain-ends-players-of-long-segments](bug-drain-ends-players-of-long-segments.md): A drain did not wait for players of long segments
 - [bug-drain-guards](bug-drain-guards.md): Concurrent drains, an idle viewer, a duplicate id and an unpublished drain
 - [bug-drain-leaves-only-copy](bug-drain-leaves-only-copy.md): A drain reported success while the server had the only copy
+- [bug-drain-waits-for-a-removed-holder](bug-drain-waits-for-a-removed-holder.md): A drain waited for a holder that a restore had removed
 - [bug-drain-waits-for-taken-down-segments](bug-drain-waits-for-taken-down-segments.md): Taken-down segments blocked a drain while a restore awaited any server
+- [bug-duplicates-without-a-voter](bug-duplicates-without-a-voter.md): Duplicates of both holders gave two owners while the third server was down
 - [bug-election-extends-restore-wait](bug-election-extends-restore-wait.md): Each election in etcd restarted the wait after a restore
 - [bug-ended-broadcast-revived](bug-ended-broadcast-revived.md): An ended broadcast was live again
 - [bug-ended-playlist-blocks-reload](bug-ended-playlist-blocks-reload.md): A blocking reload waited for a playlist that had ended
@@ -216,7 +230,10 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-etcd-member-stalls](bug-etcd-member-stalls.md): An etcd member stayed out of the quorum long after its partition had healed
 - [bug-etcd-remedies-fail](bug-etcd-remedies-fail.md): The manual's remedies for etcd fenced the right volume, or hung
 - [bug-etcd-split-votes](bug-etcd-split-votes.md): Split votes prolong etcd's election (open)
+- [bug-events-omitted-or-late](bug-events-omitted-or-late.md): Events were omitted, outdated or stuck at one sender
+- [bug-exited-srt-caller-holds-stream](bug-exited-srt-caller-holds-stream.md): An SRT caller that had given up blocked its own reconnect
 - [bug-expired-segments-repaired](bug-expired-segments-repaired.md): After both holders had restarted, expired segments counted as missing
+- [bug-external-etcd-behind-a-proxy](bug-external-etcd-behind-a-proxy.md): A proxy hid the start of an external etcd
 - [bug-failed-sync-counted-as-copy](bug-failed-sync-counted-as-copy.md): A record whose sync had failed counted as a copy
 - [bug-false-answers-without-credit](bug-false-answers-without-credit.md): A viewer without repeat credit got a false 410 or 204
 - [bug-fetch-answer-after-its-bound](bug-fetch-answer-after-its-bound.md): A fetch's 503 came just after the documented 2.5 s
@@ -229,6 +246,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-distant-etcd](bug-ffmpeg-distant-etcd.md): ffmpeg lost the first files of each run far from etcd's leader
 - [bug-ffmpeg-false-rate-refusal](bug-ffmpeg-false-rate-refusal.md): An ffmpeg run that started during a fence got 429
 - [bug-ffmpeg-fast-runs](bug-ffmpeg-fast-runs.md): Fast ffmpeg runs lost files
+- [bug-ffmpeg-files-lost-in-an-etcd-outage](bug-ffmpeg-files-lost-in-an-etcd-outage.md): ffmpeg's files were lost around an etcd outage
 - [bug-ffmpeg-fragment-predates-own-run](bug-ffmpeg-fragment-predates-own-run.md): An unnamed fMP4 run's own fragments got 409 after a clock step or a stall
 - [bug-ffmpeg-late-named-file](bug-ffmpeg-late-named-file.md): A very late file stopped a named ffmpeg run
 - [bug-ffmpeg-recent-input](bug-ffmpeg-recent-input.md): An unnamed restart got a killed run's section
@@ -239,16 +257,23 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-section-displaced-by-unverified-uploads](bug-ffmpeg-section-displaced-by-unverified-uploads.md): Uploads with unchecked keys displaced a waiting init.mp4
 - [bug-ffmpeg-section-lost-at-restore](bug-ffmpeg-section-lost-at-restore.md): An fMP4 run that started during a fence saved nothing after the restore
 - [bug-ffmpeg-two-encoders](bug-ffmpeg-two-encoders.md): Two ffmpeg processes with one key took each other's place
+- [bug-ffmpeg-variants-were-discarded](bug-ffmpeg-variants-were-discarded.md): Variants were discarded while ffmpeg reported success
 - [bug-ffmpeg-waiting-fragment](bug-ffmpeg-waiting-fragment.md): Waiting fragments of a killed fMP4 run were saved in the next run
+- [bug-final-answers-without-evidence](bug-final-answers-without-evidence.md): Final answers rested on a cache, or on a pair that may be superseded
 - [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then
 - [bug-flaky-stock-viewer-check](bug-flaky-stock-viewer-check.md): The check of stock viewers ignored a valid marker
 - [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
 - [bug-foreign-input](bug-foreign-input.md): `bitlark publish` exited 0 after input that is not MPEG-TS
 - [bug-former-holders-forgotten](bug-former-holders-forgotten.md): Intact copies were forgotten after eight changes of holder
 - [bug-full-backup-never-expires](bug-full-backup-never-expires.md): A full backup never expired its window
+- [bug-full-external-etcd-and-plain-log-lines](bug-full-external-etcd-and-plain-log-lines.md): A full external etcd raised no alert, and some log lines were not JSON
 - [bug-full-region-holds-another](bug-full-region-holds-another.md): One full server stopped the joins of an idle region
+- [bug-go-viewer-renditions-and-parts](bug-go-viewer-renditions-and-parts.md): The Go viewer exited at a broadcast without its rendition, and called `OnPart` between calls
 - [bug-health-calls-live-stream-offline](bug-health-calls-live-stream-offline.md): Health called a running broadcast offline
 - [bug-health-omits-silent-nodes](bug-health-omits-silent-nodes.md): A stream's health omitted silent nodes without saying so
+- [bug-hedge-delay-exceeds-request](bug-hedge-delay-exceeds-request.md): A publisher never left a silent owner after a late refusal
+- [bug-held-files-lost-within-the-hold-time](bug-held-files-lost-within-the-hold-time.md): Held ffmpeg files were lost within the 2 minutes of an etcd outage
+- [bug-hls-hides-loss-of-one-rendition](bug-hls-hides-loss-of-one-rendition.md): HLS had no marker for the loss of one rendition
 - [bug-hls-playlist-continuity](bug-hls-playlist-continuity.md): HLS playlists skipped saved segments, moved back or shrank
 - [bug-hls-redirect-cycles](bug-hls-redirect-cycles.md): HLS players were redirected in cycles
 - [bug-hls-waits-lose-slot](bug-hls-waits-lose-slot.md): An HLS player lost its slot while the server made it wait
@@ -256,11 +281,18 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-holders-one-epoch-behind-backup](bug-holders-one-epoch-behind-backup.md): After a restore, retries got 409 if the holders had crashed while ending the broadcast
 - [bug-http-framing-and-cookies](bug-http-framing-and-cookies.md): Ambiguous framing kept its connection, and cookies cost a goroutine
 - [bug-idle-broadcast-stays-live](bug-idle-broadcast-stays-live.md): A stream stayed live without a publisher
+- [bug-ingress-replaces-own-broadcast](bug-ingress-replaces-own-broadcast.md): The ingress took its own next broadcast for another encoder
+- [bug-ingress-spins-after-interruption](bug-ingress-spins-after-interruption.md): A connection of the ingress spun forever after both holders hung
+- [bug-initial-window-replaces-route](bug-initial-window-replaces-route.md): The script for the initial window deleted a default route
+- [bug-interleaved-runs-move-segment-ends](bug-interleaved-runs-move-segment-ends.md): Tracks that arrived in runs got wrong segment durations
 - [bug-join-gets-previous-segment](bug-join-gets-previous-segment.md): A join could get the previous segment
 - [bug-jump-discontinuity](bug-jump-discontinuity.md): A jump of the numbers had no HLS discontinuity
+- [bug-key-logged-as-name](bug-key-logged-as-name.md): A misplaced key was logged as a stream's name
 - [bug-key-not-cached](bug-key-not-cached.md): Running broadcasts stopped for lack of a cached key
 - [bug-key-write-back-delays-broadcasts](bug-key-write-back-delays-broadcasts.md): Running broadcasts waited for a check of every retained key after a restore
 - [bug-keys-wrong-after-late-start](bug-keys-wrong-after-late-start.md): Keys were wrong at first if servers started over 315 s after a restore
+- [bug-lag-ignores-hls-and-parts](bug-lag-ignores-hls-and-parts.md): The lag metric ignored HLS players and viewers of parts
+- [bug-late-call-makes-stream-public](bug-late-call-makes-stream-public.md): A late call made a private stream public
 - [bug-late-fence](bug-late-fence.md): Nodes with empty disks trusted a wiped etcd, and reused number 1
 - [bug-late-joiner-follows-raid](bug-late-joiner-follows-raid.md): A viewer that joined after a raid's instant was sent to its target
 - [bug-late-repair-on-full-fleet](bug-late-repair-on-full-fleet.md): On a full fleet, two disk losses 65 s apart lost acknowledged segments
@@ -269,9 +301,11 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-leave-resets-credit](bug-leave-resets-credit.md): A leave reset the limits of a token
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
 - [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
+- [bug-lost-http2-connection](bug-lost-http2-connection.md): Retries kept using a lost HTTP/2 connection
 - [bug-media-parser-cost](bug-media-parser-cost.md): A small upload exhausted a server's memory or a core
 - [bug-metadata-exit-status](bug-metadata-exit-status.md): A metadata node sometimes exited with 1 after SIGTERM
 - [bug-missed-takedown-after-etcd-loss](bug-missed-takedown-after-etcd-loss.md): A holder served a missed takedown after a loss of etcd's data
+- [bug-move-into-a-partition](bug-move-into-a-partition.md): A viewer was moved into a partition, and refused there
 - [bug-move-looks-like-growth](bug-move-looks-like-growth.md): A moving viewer made an audience look as if it grew
 - [bug-moves-counted-wrongly](bug-moves-counted-wrongly.md): A moving viewer counted twice, and a kept URL counted as a return
 - [bug-moves-lengthen-redirect-chain](bug-moves-lengthen-redirect-chain.md): Each move added a redirect, and VLC stopped at the third
@@ -285,30 +319,44 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-outdated-record-after-restore](bug-outdated-record-after-restore.md): After a restore, a crashed former owner's record won
 - [bug-owner-gets-no-large-packets](bug-owner-gets-no-large-packets.md): An owner whose large packets were dropped kept its stream
 - [bug-owner-without-etcd](bug-owner-without-etcd.md): An owner without etcd blocked the next broadcast
+- [bug-parameter-sets-are-dropped](bug-parameter-sets-are-dropped.md): The ingress dropped parameter sets
+- [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
+- [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
 - [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
 - [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
+- [bug-probe-replay-exhausts-memory](bug-probe-replay-exhausts-memory.md): 8 MB from one broadcaster crashed the ingress
+- [bug-program-tables-occupy-ingress](bug-program-tables-occupy-ingress.md): One SRT caller's program tables took all processors or 1 GB
 - [bug-proxy-keeps-cut-off-node](bug-proxy-keeps-cut-off-node.md): A proxy kept sending ffmpeg's files to a directory node that was cut off
 - [bug-pruning-hides-rollback](bug-pruning-hides-rollback.md): Pruning the writer keys could hide a rollback of etcd
+- [bug-quadratic-key-listing](bug-quadratic-key-listing.md): A listing of stream keys cost etcd quadratic time
 - [bug-quorum-returns-late](bug-quorum-returns-late.md): etcd's quorum returned 5 s late if a member started just after the leader's crash
 - [bug-raid-lost-at-rejoin](bug-raid-lost-at-rejoin.md): The watch page lost a raid when it had to join again
 - [bug-raid-to-unavailable-target](bug-raid-to-unavailable-target.md): Followers left a healthy source for a target that could not be served
 - [bug-rate-limit-reset](bug-rate-limit-reset.md): A new broadcast ID reset the rate limit
 - [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
+- [bug-recorder-omits-segments](bug-recorder-omits-segments.md): The recorder omitted segments, and exited with 0
 - [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
+- [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once
+- [bug-rejected-encoders-leak-connections](bug-rejected-encoders-leak-connections.md): Each rejected encoder leaked a connection to a directory node
 - [bug-removal-of-moved-server](bug-removal-of-moved-server.md): `bitlark remove` accepted a running server that had moved since the backup
 - [bug-removal-of-running-awaited-server](bug-removal-of-running-awaited-server.md): `bitlark remove` accepted a running server after a restore
+- [bug-removed-playback-secret](bug-removed-playback-secret.md): A server accepted a removed playback secret after a restore
+- [bug-rendition-taken-for-broadcast](bug-rendition-taken-for-broadcast.md): One rendition's state was taken for the broadcast's
 - [bug-repair-gives-new-server-taken-down-window](bug-repair-gives-new-server-taken-down-window.md): A new server served a taken-down window after a restore
 - [bug-repair-of-a-full-link](bug-repair-of-a-full-link.md): A window that needs 50 to 54 s of the link was not repaired in 60 s
 - [bug-repair-of-short-segments](bug-repair-of-short-segments.md): The repair of short segments from a distant source took over 60 s
+- [bug-repair-outruns-its-receiver](bug-repair-outruns-its-receiver.md): Repairs outran the disk and the link of their receiver
 - [bug-repair-resends-long-segments](bug-repair-resends-long-segments.md): The repair of long segments discarded what arrived, and asked again
+- [bug-repeated-refusals](bug-repeated-refusals.md): Repeated refusals added load
 - [bug-replaced-servers-lose-revocations](bug-replaced-servers-lose-revocations.md): A restore revived revoked keys after all servers were replaced
 - [bug-replacement-gives-two-owners](bug-replacement-gives-two-owners.md): A replacement with the id of a cut-off holder gave a stream two owners
 - [bug-replica-start-and-copy-limits](bug-replica-start-and-copy-limits.md): Copies beyond a source's capacity, and joins without directory nodes
 - [bug-restart-gives-slots-to-new-viewers](bug-restart-gives-slots-to-new-viewers.md): A restart of all nodes gave admitted viewers' slots to new ones
+- [bug-restore-awaited-the-servers-of-a-wrong-backup](bug-restore-awaited-the-servers-of-a-wrong-backup.md): A repeated restore awaited the servers of the wrong backup
 - [bug-restore-cuts-off-key-write-back](bug-restore-cuts-off-key-write-back.md): A restore cut off the write-back of keys and takedowns
 - [bug-restore-drops-tail](bug-restore-drops-tail.md): A restore dropped the newest segment, and its retry got a second number
 - [bug-restore-freezes-watch-page](bug-restore-freezes-watch-page.md): The jump of a restore froze the watch page
@@ -316,6 +364,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-restore-rereads-files](bug-restore-rereads-files.md): A restore made nodes load the certificate that they had rejected
 - [bug-restore-revives-keys](bug-restore-revives-keys.md): A restore revived revoked keys and rejected current ones
 - [bug-restore-wait-never-ends-before-upgrade](bug-restore-wait-never-ends-before-upgrade.md): The wait after a restore never ended with servers of 074a7c2
+- [bug-resubscription-starves-viewers](bug-resubscription-starves-viewers.md): A returning server's subscriptions starved other streams' viewers
 - [bug-retry-around-a-restore](bug-retry-around-a-restore.md): A retry got a second number or 409 around a restore
 - [bug-retry-expires-early](bug-retry-expires-early.md): After a restart, a retried upload expired 265 s after its first acknowledgement
 - [bug-retry-rejected-without-observers](bug-retry-rejected-without-observers.md): The retry of a saved upload got 409 after a jump
@@ -325,14 +374,22 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-revoked-keys-save-after-restore](bug-revoked-keys-save-after-restore.md): Revoked keys saved segments if the servers started after a restore
 - [bug-rewind-after-holder-restart](bug-rewind-after-holder-restart.md): After a holder's restart, rewind playlists listed expired segments and moved back
 - [bug-rollback-revives-raid](bug-rollback-revives-raid.md): A canceled raid returned with an old copy of etcd
+- [bug-rolling-restart-concentrates-streams](bug-rolling-restart-concentrates-streams.md): A rolling restart concentrates streams on one server (open)
+- [bug-rolling-restart-forgets-servers](bug-rolling-restart-forgets-servers.md): A rolling restart continued after a bad batch
 - [bug-running-server-removed](bug-running-server-removed.md): `bitlark remove` removed a running server
+- [bug-saves-collapse](bug-saves-collapse.md): Saves never recovered from a partition of 10 s
+- [bug-second-ingress-shares-srt-port](bug-second-ingress-shares-srt-port.md): A second ingress shared an SRT port that was in use
 - [bug-second-restore-revokes-old-key](bug-second-restore-revokes-old-key.md): A second restore revokes a valid key of 074a7c2
 - [bug-second-start-skips-takedown-recovery](bug-second-start-skips-takedown-recovery.md): A second start skipped the takedown recovery
 - [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
 - [bug-short-calls-lose-bodies](bug-short-calls-lose-bodies.md): A Go viewer with short calls got no segment
+- [bug-slow-etcd-started-no-broadcast](bug-slow-etcd-started-no-broadcast.md): No broadcast started if each call to etcd took over 3 s
 - [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
 - [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
 - [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
+- [bug-spliced-renditions](bug-spliced-renditions.md): A viewer could join the bytes of two renditions
+- [bug-srt-pacing-blocks-acknowledgements](bug-srt-pacing-blocks-acknowledgements.md): Pacing blocked the acknowledgements of SRT
+- [bug-srt-timeout-ends-broadcast](bug-srt-timeout-ends-broadcast.md): A broken SRT link ended the broadcast
 - [bug-stalled-disk-and-slow-backup](bug-stalled-disk-and-slow-backup.md): A stalled disk hung fetches, and a slow backup cost uploads
 - [bug-stalled-disk-blocks-exit](bug-stalled-disk-blocks-exit.md): A server with a stalled disk did not exit
 - [bug-stalled-fetches-block-window](bug-stalled-fetches-block-window.md): One client that did not read its responses blocked every window fetch of a server
@@ -343,20 +400,30 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-switch-gives-up-slot](bug-switch-gives-up-slot.md): A switch, raid or move gave up the slot before it had succeeded
 - [bug-takedown-after-restore](bug-takedown-after-restore.md): A takedown just after a restore left the window
 - [bug-takedown-forgets-ended-broadcast](bug-takedown-forgets-ended-broadcast.md): A takedown around a restore forgot an ended broadcast
+- [bug-takedown-on-one-disk](bug-takedown-on-one-disk.md): One disk confirmed a takedown
 - [bug-takedown-plays-without-etcd](bug-takedown-plays-without-etcd.md): A replica without etcd kept delivering a taken-down stream
 - [bug-takedown-poll-never-ends](bug-takedown-poll-never-ends.md): A distant server stayed `recovering` although all servers ran
 - [bug-target-duration-falls](bug-target-duration-falls.md): An HLS session's target duration can fall after a crash (partly open)
 - [bug-timeouts-far-from-etcd](bug-timeouts-far-from-etcd.md): Takedowns and joins of offline streams kept getting 503 far from etcd
+- [bug-timestamp-outlier-desynchronizes-tracks](bug-timestamp-outlier-desynchronizes-tracks.md): One timestamp that was too high desynchronized the tracks
 - [bug-token-holds-several-slots](bug-token-holds-several-slots.md): One token held several slots, and an expired one kept its rank
 - [bug-token-loses-rank-at-restore](bug-token-loses-rank-at-restore.md): Stock viewers that had waited for over 30 s lost their priority at a restore
+- [bug-track-clocks-destroy-media](bug-track-clocks-destroy-media.md): Tracks that did not start or run together lost their frames
 - [bug-transient-read-error](bug-transient-read-error.md): A read error of 3 s deleted the only copy of a window
 - [bug-two-owners-in-a-partition](bug-two-owners-in-a-partition.md): A partition gave a stream two owners
+- [bug-unbounded-peer-input](bug-unbounded-peer-input.md): Peers could take unbounded memory, dials and retries
 - [bug-unclean-admin-path](bug-unclean-admin-path.md): `DELETE /v1/admin/streams//raid` took down the stream `raid`
 - [bug-unknown-region](bug-unknown-region.md): An unknown region blocked a drain and passed the admission hold
+- [bug-unreadable-disk-keeps-streams](bug-unreadable-disk-keeps-streams.md): A disk that failed reads kept its streams
 - [bug-untraced-observations](bug-untraced-observations.md): Faults that were seen and never traced
 - [bug-untrue-admin-answers](bug-untrue-admin-answers.md): Three admin answers were untrue
 - [bug-unusable-certificates](bug-unusable-certificates.md): Unusable certificates were taken into use, and got redirects
+- [bug-uploads-lost-at-a-stop-or-restore](bug-uploads-lost-at-a-stop-or-restore.md): A stop or a restore lost ffmpeg's files
+- [bug-usage-is-wrong](bug-usage-is-wrong.md): Usage counted viewers twice, and called lossy minutes final
+- [bug-variables-with-digits](bug-variables-with-digits.md): Variables of flags with digits were ignored
+- [bug-variants-differ-in-discontinuity-sequence](bug-variants-differ-in-discontinuity-sequence.md): Variants began one discontinuity sequence at different segments
 - [bug-viewer-misses-discontinuity](bug-viewer-misses-discontinuity.md): The Go viewer delivered a gap or another channel without a marker
+- [bug-viewer-retries](bug-viewer-retries.md): The viewer's retries sustained a packet queue
 - [bug-viewers-sent-to-recovering-server](bug-viewers-sent-to-recovering-server.md): Viewers were sent to a server that refused all playback
 - [bug-watch-ignores-signals](bug-watch-ignores-signals.md): `bitlark watch -o -` ignored signals while its reader was paused
 - [bug-watch-page-freezes-at-offset-restart](bug-watch-page-freezes-at-offset-restart.md): The watch page froze for 3 s at some fMP4 restarts

@@ -489,3 +489,61 @@ With equal settings, the p99 from the encoder to a viewer's last byte is 1,442 t
 |---|---|---|
 | Join at an idle server | 209; 210 | 216; 217 |
 | `--server-mbps 300 --viewers 24`, whose unpaced viewers saturate the link half of the time | 268; 900 | 238-250; 493-512 |
+
+## `bc558e89` beside `61c0118`
+
+The runs alternated, with the methods of the performance page. The hypervisor took up to 7 cores in the first raids of `61c0118`, which has CUBIC and an initial window of 32.
+Single rows have the columns of their tables on that page.
+
+
+| The same at `61c0118` | 802 (invalid), 464, 464 | | 888, 500, 504 | 656, 521, 522 | |
+
+The first row's viewers send `max_stale`, and those of `61c0118` join exactly. That is a trade-off, so gains count from the 250 ms of `074a7c2`. [Some](raid-at-the-floor.md) are the lab's, since each version ran in its own.
+
+Over plain HTTP (`raid-click:plain`, warm-up 25 s), p99 is 192, 594 (invalid) and 209 for a floor of 187. `e34e48e` has 286, 308 and 470 (disturbed) for 268.
+
+The first run breaks the background's guard, with **23%**.
+
+| Loss | Figure | Target | Result | `61c0118` |
+|---|---|---|---|---|
+| 0.1% | Join p99 | 280 | 258, 254, 255 | 800, 783, 686 |
+| 1% | Join p99 | 450 | 437, 426, 434 | 2,218, 2,238, 2,315 |
+| 1% | Later segments, p99 | 400 | 371, 176, 248 | 2,990, 2,795, 2,963 |
+
+| Failure | Figure | Target | Result | `61c0118` |
+|---|---|---|---|---|
+| `busy-region-lost` | Resume p99 | 4,000 | **5,210, 4,045, 4,192** | 8,576 (invalid), 4,918, 4,954 |
+| | Violations | 0 | 0, 0, 0 | 149, 0, 0 |
+| `busy-restart` | 95% of the viewers are back, s | 10 | 8.5, 7.5, 8.5 | Never, 15.5, 12.5; all invalid |
+| | Violations | 0 | **57**, 0, **39**; all skips | 5,916, 4,416, 1,220 |
+| | Refused joins, % | | 34, 27, 35 | 14, 0.3, 0.1 |
+| `server-loss` | Resume p99, to the first response | 1,500 | 1,083, 866, 667 | 3,310, 2,481, 3,172 |
+| | Gaps | 0 | 0, 0, 0 | 441, 122, 67 |
+| | Two copies again, s | 60 | 21, 20, 20 | 24, 20, 21 |
+| An owner is killed; is paused | Next acknowledgement, the longest of three | 3,000 | 1,023; 1,733 | 521; 1,430 |
+| A region's only server is paused | Next segment, p99 | 4,000 | 3,808, **4,090**, 3,523 | |
+| | With `--parts` | 2,500 | **2,720, 3,234** (invalid), **2,659** | |
+| CPU time is short for 8 s | Join p99 of the raid after it | 400 | 343, 248, **506** | 598, 520 (invalid), 449 |
+| `faults/directories-down` | Violations; refused joins | 0 | 0; 0 | |
+| etcd is paused for 5 minutes | Rise of a server's sockets | 20% | **37%** on 2 cores, 3% on 8 | |
+
+
+| `lost` at `61c0118` | **158,861** | **3,037** | **6,323** | **3,638** | | |
+
+
+| `event-europe` at `61c0118` | **401** | **2** | **0.04%** | **5,309** | 1,910 |
+
+| The page's first frame, at 50 ms over plain HTTP | Target | Result | `61c0118` |
+|---|---|---|---|
+| Cold, at a directory node | 450 | 370, 373, 416 | 754, 755, 762 |
+| Cold, at a server | 450 | 370, 371, 391 | 703, 708, 715 |
+| After an announced raid | 200 | 138, 143, 146 | 281, 301, 303 |
+
+Nine hosts with 1.5 MB segments, real delays and 0.1% loss went through seven power failures and a partition, in one run. No fetch failed, and **8** time bounds were violated, all just after the restart of every host ([journal](scale-after-the-redesign.md#power-failures-with-full-size-segments)).
+
+### Independent check
+
+[`test/blackbox`](../docs/lab/verification.md) made ten runs on one machine, with 104 faults and 638,029 exchanges. It found **52 violations**, and faults excused 6,592 more. 48 concern ffmpeg runs that start
+in or just before an outage or a fence of etcd. No number had two contents, and no restricted stream was served. [The journal](independent-check-of-ingress-and-access.md#results-at-bc558e89) has each.
+
+

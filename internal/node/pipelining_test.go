@@ -1,0 +1,38 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+)
+
+func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
+	t.Parallel()
+	frontend := NewFrontend()
+	first := startTestRun(t, frontend, "first")
+	connection, err := net.Dial("tcp", first.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	const requestStart = "PUT / HTTP/1.1\r\nHost: node\r\nUser-Agent: Lavf\r\nContent-Length: 2\r\n"
+	fmt.Fprint(connection, requestStart+"\r\na")
+	<-first.hasRequest
+	first.stopServices()
+	if err := <-first.served; err != nil {
+		t.Fatal(err)
+	}
+	first.requests.endRun(true)
+	startTestRun(t, frontend, "second")
+	fmt.Fprint(connection, "b"+requestStart+"Connection: close\r\n\r\ncd")
+	responses, err := io.ReadAll(connection)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if !strings.HasSuffix(string(responses), ":cd") {
+			t.Errorf("responses = %q with error %v, expected one to the second request", responses, err)
+		}
+	})
+}
