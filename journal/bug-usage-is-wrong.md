@@ -6,6 +6,7 @@ After a crash, a minute had 0 of the delivered bytes, and no flag.
 **Causes.** Viewer-seconds were the time of a slot, which outlasts its viewer by 10 s. An ended broadcast counted none, to hide that. And no process recorded that it had stopped without a last save.
 
 **Fix.** Only the time between two signs of a viewer counts: the end of a request, or after the broadcast's end a body of video. A pause of the server and a redirect by a stale replica restart the count at the next video.
+So does a position that the slot has not served. A second independent test found that case: viewers that returned across a cut link had 308 s for 219.
 A part that is confirmed after its minute has settled counts in the current minute, so a final minute never grows.
 
 A server stores when it last saved, and whether it has stopped cleanly. etcd has the time of each removal and of each start with an empty disk. The minutes that these touch are `incomplete`, and name `lost_servers`.
@@ -18,7 +19,7 @@ A server stores when it last saved, and whether it has stopped cleanly. etcd has
 
 **Cost.** Up to one segment's time is omitted where a viewer arrives and leaves. A minute settles after 5 s instead of 2. A crash leaves every minute of the server's absence incomplete. An idle server writes one more file in 10 s.
 
-**Still open.** A restore of etcd forgets earlier removals and empty disks. A disk that is replaced by an older copy of a cleanly stopped server, or cloned under a new ID, is not detected.
+**Still open.** A restore of etcd forgets earlier removals and empty disks (`TestUsageNamesARemovedServerAfterARestore`); the servers would have to keep them. A disk that is replaced by an older copy of a cleanly stopped server, or cloned under a new ID, is not detected.
 A viewer that moves while its broadcaster is silent is not counted until the next video.
 
 **Tests.** `TestViewerSecondsEndWithTheViewersLastRequest`, `TestOnlyMinutesFromTheLastSaveBeforeACrashAreLossy`, `TestSettledMinuteDoesNotGrow`, `TestUsageNamesEachServerWhoseShareMayBeLost`.

@@ -137,6 +137,9 @@ func (s *Session) beginRequest(attached *slot) {
 			s.Hops, s.FollowsStale = 0, false
 		}
 		s.holdReduction = s.computeHoldReduction(attached.lease.GetIdleSince())
+		if !s.Policy.KeepsToken && s.after > attached.history.GetHighestNumber() { // Another server has served and counted the viewer.
+			attached.watchTime.countedUntil = time.Time{}
+		}
 		s.moveTarget = attached.lease.BeginRequest(s.receivedAt)
 		s.advanceDeparture()
 		if s.Policy.KeepsToken && attached.firstServer == "" {

@@ -3,6 +3,7 @@ package delivery
 import (
 	"log/slog"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,13 @@ func TestViewerSecondsEndWithTheViewersLastRequest(t *testing.T) {
 			table.sampledAt = time.Now().Add(-8 * time.Second)
 			table.mu.Unlock()
 			f.expectSegment(link, 7, "")
+		}, 10},
+		"the viewer returns from another server": {func(f *fixture, link string, _ *slot) {
+			for range 3 {
+				time.Sleep(segmentDuration)
+				f.saveSegment(testStream, testBitrateBps)
+			}
+			f.expectSegment(strings.Replace(link, "after=6", "after=8", 1), 9, "")
 		}, 10},
 		"the viewer rewinds after the end": {func(f *fixture, _ string, watched *slot) {
 			f.endBroadcast()
