@@ -42,6 +42,8 @@ func TestReadFaultsWithoutASuccessorStopNoBroadcastAndCauseNoFurtherEpoch(t *tes
 			expected := c.metadata.getRecord(testStream).Epoch + uint64(serverCount-2)
 			owner.failOperations(memfs.OperationRead)
 			backup.failOperations(memfs.OperationRead)
+			// A scrub that fails to read an entry during its save must seal the epoch, so no upload shares an instant with one.
+			time.Sleep(333 * time.Millisecond)
 			for index := 5; index < 50; index++ {
 				time.Sleep(2 * time.Second)
 				owner.expectSaved(t, "a", index, http.StatusCreated, uint64(index+1))
