@@ -16,8 +16,10 @@ The limit grows by the duration of the preceding run of pictures, up to 5 s.
 
 Cost: a real pause directly after such a run is noticed that much later.
 
-Open: video that is delayed once looks like a pause until it arrives, and the parts are emitted by then. A delay of 3.5 s lists 4.3 and 3.7 s for four keyframe intervals. Undeclared audio in runs of 2 s misses the probe of 1.8 s, and each segment gets a discontinuity.
+Video that is delayed once has [its own entry](bug-delayed-video-moves-segment-ends.md).
+
+Open: undeclared audio in runs of 2 s misses the probe of 1.8 s, and each segment gets a discontinuity.
 
 ## Tests
 
-`TestInterleavingInRunsKeepsSegmentDurations`, and `TestSingleDelayOfVideoKeepsSegmentDurations` as an expected failure.
+`TestInterleavingInRunsKeepsSegmentDurations`.

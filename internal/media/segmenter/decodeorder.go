@@ -42,9 +42,28 @@ func (o *decodeOrder) measureFrame(frame elementary.Frame) (isFirst bool) {
 		o.recent = slices.Repeat([]time.Duration{slices.Max(o.recent)}, reorderHistoryCount)
 		return false
 	}
+	if laterCount > 0 && !o.hasReordered && !o.isInGap(frame.PTS) {
+		return false
+	}
 	o.recent = append(slices.Delete(o.recent, 0, max(len(o.recent)+1-reorderHistoryCount, 0)), frame.PTS)
 	isFirst, o.hasReordered = laterCount > 0 && !o.hasReordered, o.hasReordered || laterCount > 0
 	return isFirst
+}
+
+// isInGap reports whether the recent pictures, which are not reordered, leave room for one at pts. A timestamp between
+// two pictures of the median distance is an error of the encoder's clock.
+func (o *decodeOrder) isInGap(pts time.Duration) bool {
+	var gap time.Duration
+	var otherSteps []time.Duration
+	for index := 1; index < len(o.recent); index++ {
+		if start, end := o.recent[index-1], o.recent[index]; start <= pts && pts < end {
+			gap = end - start
+		} else {
+			otherSteps = append(otherSteps, end-start)
+		}
+	}
+	slices.Sort(otherSteps)
+	return gap == 0 || len(otherSteps) == 0 || gap >= otherSteps[(len(otherSteps)-1)/2]*3/2
 }
 
 func (o *decodeOrder) isReordering() bool { return o.hasReordered && !o.hasDecodeTimes }

@@ -140,12 +140,13 @@ func TestInterleavingInRunsKeepsSegmentDurations(t *testing.T) {
 }
 
 func TestSingleDelayOfVideoKeepsSegmentDurations(t *testing.T) {
-	actual := cutIrregularInput(t, delayTrack(t, true, func(at time.Duration) bool { return at > 5*time.Second && at < 8500*time.Millisecond }))
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := "2 2 2 2 2 2 2 2 2 2 2 2"; actual.segments != expected {
-			t.Errorf("segments = %q, expected %q", actual.segments, expected)
+	expected := irregularResult{"2 2 2 2 2 2 2 2 2 2 2 2", 600, 600, false}
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 3500 * time.Millisecond, 9 * time.Second} {
+		actual := cutIrregularInput(t, delayTrack(t, true, func(at time.Duration) bool { return at > 5*time.Second && at < 5*time.Second+delay }))
+		if actual != expected {
+			t.Errorf("delay of %v: result = %+v, expected %+v", delay, actual, expected)
 		}
-	})
+	}
 }
 
 // hls.js stops where a video track appears, which has a discontinuity.

@@ -1,6 +1,7 @@
 package segmenter
 
 import (
+	"math"
 	"time"
 
 	"bitlark.example/bitlark/internal/media"
@@ -90,6 +91,8 @@ type period struct {
 	// videoRun is the duration of the latest pictures, if several have arrived without audio between them.
 	// As much audio may follow them before the video counts as paused.
 	videoRun time.Duration
+	// maxAudioEnd limits how far audio extends the period beyond the last picture.
+	maxAudioEnd time.Duration
 	// hasLoss is true after a loss of each kind, for audio only up to its next frame.
 	hasLoss [kindCount]bool
 	// endsAtKeyframe is true after a gap, a jump, or a change of the audio.
@@ -108,7 +111,7 @@ type period struct {
 
 func (s *Segmenter) newPeriod(formats [kindCount]*elementary.Format) (_ *period, err error) {
 	options, discontinuity := s.options, s.nextIndex != 0
-	p := &period{options: options, formats: formats, order: &s.order, nextIndex: &s.nextIndex, part: Part{Discontinuity: discontinuity}}
+	p := &period{options: options, formats: formats, order: &s.order, maxAudioEnd: math.MaxInt64, nextIndex: &s.nextIndex, part: Part{Discontinuity: discontinuity}}
 	p.targetDuration = options.subtractStartDelay(options.SegmentDuration, !discontinuity)
 	if formats[kindVideo] == nil {
 		p.main = kindAudio
@@ -156,13 +159,16 @@ func (p *period) followsGap(frame elementary.Frame) bool {
 func (p *period) getEndTime() time.Duration {
 	clock := p.clocks[p.main]
 	if p.isLedByAudio() {
-		clock.duration = max(clock.duration, p.silences[kindVideo])
+		clock.duration = max(clock.duration, min(p.silences[kindVideo], p.maxAudioEnd-clock.dts))
 	}
 	return max(clock.dts+clock.duration, p.partStart)
 }
 
+// getPauseThreshold returns the duration of audio without a picture above which the audio ends the parts.
+func (p *period) getPauseThreshold() time.Duration { return p.videoRun + maxTimestampStep }
+
 func (p *period) isLedByAudio() bool {
-	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > p.videoRun+maxTimestampStep || p.hasLoss[kindVideo])
+	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > p.getPauseThreshold() || p.hasLoss[kindVideo])
 }
 
 func (p *period) addFrame(frame elementary.Frame) error {

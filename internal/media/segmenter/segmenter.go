@@ -66,6 +66,7 @@ type Segmenter struct {
 	clock   inputClock // Unused in a Group of several renditions.
 	order   decodeOrder
 	still   stillPicture
+	hold    audioHold
 	// videoFormat is that of the latest keyframe. It is nil while other pictures cannot be decoded.
 	videoFormat *elementary.Format
 	// dropTimeout is the audio that must follow the latest dropped picture for the video to count as stopped.
@@ -84,6 +85,14 @@ func (s *Segmenter) WriteFrame(frame elementary.Frame) error {
 	if !s.options.isAligned {
 		s.clock.convertFrame(&frame, s.options.reportWarning)
 	}
+	if getKind(frame) == kindAudio {
+		return s.writeAudio(frame)
+	}
+	return s.writePicture(frame)
+}
+
+// writeOrderedFrame takes a frame with output times that is not held.
+func (s *Segmenter) writeOrderedFrame(frame elementary.Frame) error {
 	if getKind(frame) == kindAudio {
 		s.dropTimeout = max(s.dropTimeout-getAudioDuration(frame), 0)
 	} else if !s.acceptPicture(&frame) {
@@ -159,6 +168,9 @@ func (s *Segmenter) IsAwaitingKeyframe() bool {
 
 // MarkLoss implements elementary.Sink. The next keyframe has a discontinuity, unless the timestamps show that no audio is missing.
 func (s *Segmenter) MarkLoss(track elementary.Track, _ string) error {
+	if err := s.releaseAllAudio(); err != nil {
+		return err
+	}
 	if s.period == nil && s.probe.formats[s.probe.getMainKind()] != nil && track.IsVideo == (s.probe.formats[kindVideo] != nil) && !s.probe.isWaitingForVideo() {
 		if err := s.startPeriod(); err != nil {
 			return err
@@ -174,6 +186,9 @@ func (s *Segmenter) MarkLoss(track elementary.Track, _ string) error {
 
 // Flush emits the frames that no part has yet, and ends the period. The next one starts at a keyframe.
 func (s *Segmenter) Flush() error {
+	if err := s.releaseFinalAudio(); err != nil {
+		return err
+	}
 	if s.options.isAligned && s.probe.isWaitingForVideo() { // A rendition with video has no period without it.
 		s.probe = probe{expectsVideo: true}
 	}

@@ -1,0 +1,35 @@
+# Delayed video and low frame rates got wrong segment durations
+
+Found by an independent, model-run test of the media fixes.
+
+## Symptom
+
+| Measured, seconds | Before | After |
+|---|---|---|
+| Video delayed once by 3.5 s | 4.3 and 3.7 for four intervals of 2 | All 2.0 |
+| 1 frame/s from ffmpeg with `-muxdelay 3` | 2.0, 2.4, 4.0, 4.0 | Six of 2.0 |
+| The last segment at 0.5 frames/s, with 4 s of video | 5.1 | 4.0 |
+
+## Cause
+
+After 1 s of audio without a picture, the audio ended the parts. Delayed video looks like a pause until it arrives, and the emitted parts had then passed its keyframes.
+At the end of the input, audio counted from the last picture's decode time, although that picture is presented later.
+
+## Fix
+
+That audio is queued for up to 10 s. The next picture releases the frames that precede it, so a pause gets the same parts as before, and delayed video is interleaved with its audio.
+At the end of the input, the duration is limited to the end of the audio minus the video's composition offset.
+
+Cost: during a real pause, parts are up to 9 s late, as at 03ac1ae5, and a stream queues up to a quarter of the segment size limit.
+
+## Open
+
+Several renditions have no such queue. With it, a pause of all video delayed a part by 4.02 s, where `TestRenditionsShareTheirCuts` allows 0.5 s.
+That bound excludes exact durations after a delay, because the inputs are equal until the video arrives. A delay of 3.5 s lists 4.3, 0.0 and 1.7 s for three intervals of 2 s. `TestDelayOfAllRenditionsKeepsSegmentDurations` is an expected failure.
+
+With open GOPs in H.264, the still picture after 10 s is a recovery point, and Chromium reports a decode error. At 03ac1ae5, hls.js stalled at the same pause and did not resume.
+No fix was tried: the latest IDR picture can be as old as the broadcast. `TestStillPictureOfAnOpenGOPIsAnIDRPicture` is an expected failure.
+
+## Tests
+
+`TestSingleDelayOfVideoKeepsSegmentDurations` and `TestLowFrameRateKeepsSegmentDurations`.
