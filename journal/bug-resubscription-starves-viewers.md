@@ -7,7 +7,10 @@ Every discarded byte had been charged to the egress scheduler, so an idle link s
 
 **Fix.** A payload is charged when it is written. The answer to a subscription depends on the link's unsent bytes: above 16 MiB it has only the newest segment, and above 128 MiB none. So subscriptions cannot overflow the queue.
 That passed the reproduction once on eight cores, and an independent test then saw it fail 4 of 4 times on three: the source wrote 160 MB in 0.5 s, and no delivery started for 3 s.
-So a peer that is 16 MiB ahead of half the server's capacity now waits for the link before each write. A first version chose those peers by their queue, which a path faster than the capacity keeps short. It left 2 to 4 gaps on busy cores.
+So a peer with over 16 MiB in its queue now waits for the link before each write. That passed on eight idle cores, and left 2 and 4 gaps in two runs on busy ones.
+
+**Still open:** a path that is faster than the capacity keeps the queue short (`TestCatchUpOnAFastPathBuildsNoDeficitAheadOfViewers`). Commit 53eb3ce3 paced a peer by its rate instead, and was undone:
+about 20 of 80 joins of cold streams then timed out, because their first segments waited behind other streams' older ones. The next attempt must send first segments ahead of those.
 
 Dropping the oldest queued messages was considered. It would also drop the newest segment of the first streams, and parts that a later message relies on.
 

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"bitlark.example/bitlark/internal/replica/replicapb"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *testing.T) {
@@ -33,23 +36,41 @@ func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *te
 }
 
 func TestBacklogOfAPeerBuildsNoDeficitAheadOfViewers(t *testing.T) {
+	if actual := measureDeficit(t, 100); actual > 100*time.Millisecond {
+		t.Errorf("largest deficit of the link = %v, expected at most 100ms", actual)
+	}
+}
+
+// A path that is faster than the server's capacity keeps the peer's queue short.
+func TestCatchUpOnAFastPathBuildsNoDeficitAheadOfViewers(t *testing.T) {
+	actual := measureDeficit(t, 1)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual > 150*time.Millisecond {
+			t.Errorf("largest deficit of the link = %v, expected at most 150ms", actual)
+		}
+	})
+}
+
+// measureDeficit writes 100 segments to a peer whose queue has queuedCount.
+func measureDeficit(t *testing.T, queuedCount int) (maxDeficit time.Duration) {
 	runClusterTest(t, func(t *testing.T, c *testCluster) {
 		hub, body := c.hubs["owner"], make([]byte, 1_500_000)
 		var linkReadyAt time.Time
-		var maxDeficit time.Duration
 		options := hub.options
 		options.GetEgressBacklog = func() time.Duration { return max(time.Until(linkReadyAt), 0) }
 		options.ChargeEgress = func(byteCount int) { // The capacity is 1 Gbit/s.
 			linkReadyAt = time.Now().Add(options.GetEgressBacklog() + time.Duration(8*byteCount))
 			maxDeficit = max(maxDeficit, options.GetEgressBacklog())
 		}
-		handler := segmentHandler{&Hub{options: options, metrics: hub.metrics, lifetime: t.Context()}}
-		handler.getLink("f")
+		handler := segmentHandler{&Hub{options: options, metrics: hub.metrics, lifetime: t.Context(), segmentMessenger: hub.segmentMessenger}}
+		c.network.isolateServer("f")
+		for range queuedCount {
+			hub.segmentMessenger.SendMessage("f", &replicapb.Segment{}, body)
+		}
 		for range 100 {
 			handler.HandleWrite("f", len(body))
 		}
-		if maxDeficit > 150*time.Millisecond {
-			t.Errorf("largest deficit of the link = %v, expected at most 150ms, a burst of 16 MiB", maxDeficit)
-		}
+		c.killServer("owner") // The test's network would copy the queue.
 	})
+	return maxDeficit
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	maxBatchControls = 1024
-	// maxYieldFactor gives a peer a share of half of a busy link.
+	// maxYieldFactor leaves a peer's backlog half of a busy link.
 	maxYieldFactor = 2
 )
 
@@ -41,9 +41,6 @@ type link struct {
 	// needsNewAnchor marks the next batch. anchorReplacedAt is when it was last set.
 	needsNewAnchor   bool
 	anchorReplacedAt time.Time
-	// excessBytes are the payloads beyond the peer's share of the link, as of writtenAt.
-	excessBytes float64
-	writtenAt   time.Time
 }
 
 func (h *Hub) getLink(peer cluster.NodeID) *link {
@@ -185,34 +182,16 @@ func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
 	}
 }
 
-// HandleWrite implements peer.WriteHandler. A peer that catches up yields the link to viewers, because no delivery starts
-// until the charged bytes have had their link time.
+// HandleWrite implements peer.WriteHandler. A peer's backlog yields the link to viewers, because no delivery starts until
+// the charged bytes have had their link time.
 func (h segmentHandler) HandleWrite(to cluster.NodeID, payloadByteCount int) {
-	if value, found := h.links.Load(to); found && h.options.GetEgressBacklog != nil {
-		if delay := value.(*link).computeMaxYield(payloadByteCount); delay > 0 {
-			timing.SleepFor(h.lifetime, min(delay, h.options.GetEgressBacklog()))
-		}
+	if h.options.GetEgressBacklog != nil && h.segmentMessenger.CountUnsentBytes(to) > maxCatchUpBacklogBytes {
+		self, _ := h.options.Roster.GetRoster().GetMember(h.options.Self)
+		linkTime := time.Duration(8 * float64(payloadByteCount) / float64(max(self.CapacityBps, 1)) * float64(time.Second))
+		timing.SleepFor(h.lifetime, min(h.options.GetEgressBacklog(), maxYieldFactor*linkTime, timeouts.ProofInterval))
 	}
 	h.options.ChargeEgress(payloadByteCount)
 	h.metrics.sentBytes.Add(float64(payloadByteCount))
-}
-
-// computeMaxYield returns how long a payload may wait for the server's link. That is 0 unless the peer has taken
-// maxCatchUpBacklogBytes beyond its share. The size of its queue would not show that on a path that is faster than the capacity.
-func (l *link) computeMaxYield(payloadByteCount int) time.Duration {
-	const minTrackedBytes = 16 << 10 // Smaller payloads cannot fill a link, and skip the lock.
-	if payloadByteCount < minTrackedBytes {
-		return 0
-	}
-	self, _ := l.hub.options.Roster.GetRoster().GetMember(l.hub.options.Self)
-	shareBytesPerSecond, now := float64(max(self.CapacityBps, 1))/8/maxYieldFactor, time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.excessBytes = min(max(l.excessBytes-now.Sub(l.writtenAt).Seconds()*shareBytesPerSecond, 0)+float64(payloadByteCount), 2*maxCatchUpBacklogBytes)
-	if l.writtenAt = now; l.excessBytes <= maxCatchUpBacklogBytes {
-		return 0
-	}
-	return time.Duration(min(float64(payloadByteCount)/shareBytesPerSecond, timeouts.ProofInterval.Seconds()) * float64(time.Second))
 }
 
 // handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.

@@ -15,14 +15,15 @@ import (
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
-func TestUsageNamesARemovedServerAfterARestore(t *testing.T) {
+func TestUsageNamesAReplacedDiskAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 3})
-	const removed = "server-0-2"
+	const wiped = "server-0-2"
 	servedAt, backupPath := time.Now(), filepath.Join(t.TempDir(), "backup.json")
-	members := slices.DeleteFunc(c.ListIDs(cluster.RoleServer, cluster.RoleDirectory), func(id string) bool { return id == removed })
-	c.StopNodes(removed)
-	testwait.WaitUntil(t, progressTimeout, func() error { return c.Admin.RemoveNode(t.Context(), removed) })
+	members := c.ListIDs(cluster.RoleServer, cluster.RoleDirectory)
+	c.StopNodes(wiped)
+	c.WipeDisk(wiped)
+	c.RestartNodes(wiped)
 	var usage client.MinuteUsage
 	waitForUsage := func(expectsLoss bool) {
 		testwait.WaitUntil(t, progressTimeout, func() (err error) {
@@ -42,8 +43,8 @@ func TestUsageNamesARemovedServerAfterARestore(t *testing.T) {
 	waitForHistoryLostGaugeOf(t, c, members, 0)
 	waitForUsage(false)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !slices.Contains(usage.LostServers, removed) {
-			t.Errorf("usage = %+v, expected the lost server %s", usage, removed)
+		if !slices.Contains(usage.LostServers, wiped) {
+			t.Errorf("usage = %+v, expected the lost server %s", usage, wiped)
 		}
 	})
 }

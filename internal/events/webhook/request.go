@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -24,10 +25,13 @@ const (
 	// The delay of a retry doubles from minRetryDelay to maxRetryDelay, and is then shortened by up to half at random.
 	minRetryDelay = time.Second
 	maxRetryDelay = time.Minute
-	// minFailureTime of failed requests makes the standbys try the event.
+	// minFailureTime of requests without a response makes the standbys try the event.
 	minFailureTime   = 2 * time.Second
 	maxResponseBytes = 64 << 10
 )
+
+// errStatus shows that the route works. A takeover would only repeat the page, which a rate limit then refuses again.
+var errStatus = errors.New("has answered with status")
 
 // Signer signs with each of its secrets, so that a receiver can change its secret without a failed request.
 type Signer []*standardwebhooks.Webhook
@@ -72,7 +76,7 @@ func (s *Sender) deliverEvent(ctx context.Context, current *term, event api.Even
 			current.reportEvent(ctx, event, false)
 			return nil
 		}
-		if firstFailedAt = cmp.Or(firstFailedAt, startedAt); time.Since(firstFailedAt) >= minFailureTime {
+		if firstFailedAt = cmp.Or(firstFailedAt, startedAt); time.Since(firstFailedAt) >= minFailureTime && !errors.Is(err, errStatus) {
 			current.reportEvent(ctx, event, true)
 		}
 		if !timing.SleepFor(ctx, delay-rand.N(delay/2)) {
@@ -118,7 +122,7 @@ func (s *Sender) postEvent(ctx context.Context, event api.Event) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // An error only costs the connection.
 	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("host %q has answered with status %d, expected 2xx", request.URL.Host, response.StatusCode)
+		return fmt.Errorf("host %q %w %d, expected 2xx", request.URL.Host, errStatus, response.StatusCode)
 	}
 	return nil
 }

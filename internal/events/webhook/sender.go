@@ -2,7 +2,7 @@
 //
 // Any number of directory nodes may run a Sender for one URL. etcd names the process that sends, and has its cursor.
 // Another takes over once that process has lost its lease, or once it has delivered an event that the sender reports as failing.
-// An event that the receiver refuses from all therefore causes no takeover.
+// An event that the receiver answers with an error status is not reported, and causes no takeover.
 //
 // Invariants:
 //   - The cursor passes an event only after the receiver has acknowledged it, or an api.EventFeedReset follows.

@@ -299,3 +299,19 @@ func TestSenderWithoutEtcdSendsNoEventAfterTheResetOfARestore(t *testing.T) {
 		c.checkAcknowledgedAfter(time.Hour)
 	})
 }
+
+// A rate limit refuses an event of the sender, and may accept the single request of a standby.
+func TestStatusFromTheReceiverIsNotOfferedToStandbys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.statuses["a1"] = http.StatusTooManyRequests
+		c.startSender("first")
+		c.appendEvents("a1")
+		time.Sleep(time.Minute)
+		c.applyUpdate(func() {
+			if c.state.FailingEvent != "" {
+				t.Errorf("failing event = %s, expected none", c.state.FailingEvent)
+			}
+		})
+	})
+}
