@@ -24,6 +24,6 @@ On processes with the slow disks and a draft that always doubled, all 960 upload
 With the links of 100 Mbit/s, no upload was lost, and 17 acknowledgements instead of 62 took over 2 s. 52 segments still had one copy after 62 s, and none after 75 s: one server received four windows beside the saves of six streams.
 An earlier run with a slower delay line in the harness lost uploads long before its fault, and is not counted.
 
-**Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stayed near 30 in a draft, because one segment delays the pings; that case was not tuned.
+**Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stays near 30, because one segment delays the pings. Its repair takes 76 s instead of 24 s (`TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity`, an expected failure).
 
 **Remainders.** Placement ignores load, so one receiver can need over 60 s (`TestRepairsAfterACrashSpreadOverTheSurvivors`, an expected failure). A link whose queue is under 25 ms shows no congestion, and the rate then grows until the sources limit it.

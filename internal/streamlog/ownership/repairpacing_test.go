@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -52,7 +53,7 @@ type repairReceiver struct {
 }
 
 // runRepair returns the duration of the repair at a server that declares capacityBps.
-func (r *repairReceiver) runRepair(t *testing.T, capacityBps int64) time.Duration {
+func (r *repairReceiver) runRepair(t testing.TB, capacityBps int64) time.Duration {
 	r.sim, r.records, r.body = newSimulation(1, 1, 0), make(map[string]metadata.StreamRecord), make([]byte, pacedSegmentBytes)
 	sim, self := r.sim, metadata.Holder{ID: "receiver", BootID: 1}
 	members := []cluster.Member{{ID: self.ID, BootID: 1, Role: cluster.RoleServer, Live: true, CapacityBps: capacityBps}}
@@ -155,4 +156,13 @@ func TestRepairFillsTheReceiversDiskOrLinkAndDelaysNoSave(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity(t *testing.T) {
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		r := &repairReceiver{disk: fifoDevice{bytesPerSecond: 1e9}, link: fifoDevice{bytesPerSecond: 12.5e6}, syncTime: time.Millisecond}
+		if duration := r.runRepair(t, 30e6); duration > time.Minute {
+			t.Errorf("repair took %v on a link that needs 24 s, expected at most 60 s", duration)
+		}
+	})
 }
