@@ -108,10 +108,10 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 		route = s.locateRoute(ctx, request.Stream)
 	}
 	if route.GetOwner() == "" && !request.End {
-		if refusal := s.overload.checkStart(request.Stream); refusal != nil {
-			s.metrics.refusedStarts.Inc()
-			return nil, refusal
+		if err := s.admitStart(ctx, request.Stream); err != nil {
+			return nil, err
 		}
+		route = s.routes.mergeRoute(request.Stream, route)
 	}
 	for ; ; record = s.getKnownRecord(request.Stream) {
 		response := s.submitToOwner(ctx, route, record, request)

@@ -1,10 +1,13 @@
 package streamlog
 
 import (
+	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
@@ -65,4 +68,28 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 		return nil
 	}
 	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))
+}
+
+// admitStart returns the refusal of a request whose stream has no known holders, or nil. A restarted server knows no holders,
+// and a lookup can fail, so only the record shows that the request is a start. Holders that it finds enter the route cache.
+func (s *Service) admitStart(ctx context.Context, stream string) error {
+	refusal := s.overload.checkStart(stream)
+	if refusal == nil {
+		return nil
+	}
+	readContext, cancel := context.WithTimeout(ctx, getMetadataTimeout(s.options.Metadata, metadataTimeout))
+	defer cancel()
+	record, err := s.options.Metadata.GetStream(readContext, stream)
+	s.metrics.countMetadataCall("read", err)
+	if err != nil {
+		if s.locateRoute(ctx, stream).GetOwner() != "" {
+			return nil
+		}
+		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the holders of stream %q are unknown: %v", stream, err)
+	}
+	if s.routes.mergeRoute(stream, logpb.EncodeRoute(record)).GetOwner() != "" {
+		return nil
+	}
+	s.metrics.refusedStarts.Inc()
+	return refusal
 }

@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -53,6 +54,51 @@ func TestOverloadedServerRefusesOnlyNewBroadcasts(t *testing.T) {
 			t.Errorf("start after the overload = %v, expected success", err)
 		}
 	})
+}
+
+// failingLocator is a directory that does not answer.
+type failingLocator struct{ Locator }
+
+func (failingLocator) GetLocationHint(context.Context, string) (_ cluster.StreamLocation) { return }
+
+func TestOverloadedServerDoesNotTakeARunningBroadcastForAStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOpen, isDirectoryDown, isMetadataDown bool
+		expected                                api.ProblemType
+	}{
+		"upload without the directory":    {isDirectoryDown: true},
+		"open without the directory":      {isOpen: true, isDirectoryDown: true},
+		"open without the metadata store": {isOpen: true, isMetadataDown: true},
+		"upload without both":             {isDirectoryDown: true, isMetadataDown: true, expected: api.ProblemUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, 1)
+				c.servers[0].publishSegments(t, 0, 0)
+				server := c.getBystander()
+				server.stop()
+				if test.isDirectoryDown {
+					c.changeOptions = func(options *Options) { options.Locator = failingLocator{options.Locator} }
+				}
+				server = c.startServer(server.index, memfs.New())
+				synctest.Wait()
+				if test.isMetadataDown {
+					c.metadata.setDownSince(time.Now())
+				}
+				server.overload.limitedSince.Store(new(time.Now()))
+				server.overload.startCount.Store(0)
+				var err error
+				if test.isOpen {
+					_, err = server.OpenBroadcast(t.Context(), testStream, testKey, "a")
+				} else {
+					_, err = server.UploadSegment(t.Context(), ingest.Upload{Stream: testStream, Key: testKey, BroadcastID: "a", Index: 1, Body: []byte("body")})
+				}
+				if problem, _ := errors.AsType[*api.Problem](err); (err != nil) != (test.expected != "") || (problem != nil && problem.Type != test.expected) {
+					t.Errorf("request of the running broadcast = %v, expected the problem type %q", err, test.expected)
+				}
+			})
+		})
+	}
 }
 
 func TestAbandonedUploadIsDroppedBeforeItsSave(t *testing.T) {
