@@ -23,8 +23,10 @@ type repairWrites struct {
 	// inFlight has the body size of each write that has left the queue.
 	inFlight                  map[segmentlog.Key]int
 	inFlightBytes, limitBytes int
-	// baseWriteTime is the duration of the latest write, or the shortest during a repair.
+	// baseWriteTime is the duration of the latest write, or the shortest during a repair since probeKey.
 	baseWriteTime time.Duration
+	// probeKey is the latest write that has started within the least limit. The repair cannot have made it slow.
+	probeKey segmentlog.Key
 }
 
 type queuedWrite struct {
@@ -58,10 +60,17 @@ func (r *repairWrites) startWrites() {
 
 func (r *repairWrites) startWrite(next queuedWrite) {
 	key := next.window.getLogKey(next.entry.getKey())
-	r.inFlight[key] = len(next.body)
+	r.addInFlight(key, len(next.body))
 	r.queuedBytes -= len(next.body)
-	r.inFlightBytes += len(next.body)
 	next.window.writeEntry(key, next.entry, next.body)
+}
+
+func (r *repairWrites) addInFlight(key segmentlog.Key, byteCount int) {
+	if r.limitBytes == minRepairWriteBytes && r.inFlightBytes+byteCount <= max(minRepairWriteBytes, byteCount) {
+		r.probeKey = key
+	}
+	r.inFlight[key] = byteCount
+	r.inFlightBytes += byteCount
 }
 
 // expediteWrite starts the write of awaited if it is in the queue, because a takeover needs it as its tail.
@@ -77,7 +86,7 @@ func (r *repairWrites) expediteWrite(awaited *entry) {
 // a quarter, and a late one halves it. A write may wait for one commit before its own.
 // While lacksCPU, writeTime includes the wait of the result.
 func (r *repairWrites) completeWrite(key segmentlog.Key, writeTime time.Duration, lacksCPU bool) {
-	if len(r.inFlight) == 0 || r.baseWriteTime == 0 || writeTime < r.baseWriteTime {
+	if len(r.inFlight) == 0 || r.baseWriteTime == 0 || writeTime < r.baseWriteTime || key == r.probeKey && !lacksCPU {
 		r.baseWriteTime = max(writeTime, 1)
 	}
 	byteCount, isRepair := r.inFlight[key]
