@@ -65,7 +65,7 @@ Hashing and copying stay inside the node. A pong waits for at most one such even
 ## Costs
 
 - `BenchmarkOwnerFailover`, four iterations beside 03ac1ae5: a mean of 0.52 s against 0.67 s after a kill, and 1.02 s against 1.13 s after a pause. Under other load it had 0.67 s against 0.56 s, and 1.10 s against 1.11 s.
-- By reading: if most peers in two or more regions are late, a server replaces 8 streams at once and then 2 a second, until those peers' leases end after 10 s.
+- By reading: if most peers in two or more regions are late, a server replaces 8 streams at once and then 2 a second, until those peers' leases end after 10 s, or [another region answers in time](bug-idle-server-delays-takeovers.md).
 - A server with over 200 silent streams proves each less often than every 2 s, watched or not.
 - Without CPU time, repair has 64 fetches in flight, so it can exceed its 60 s.
 - After two useless hedges, a publisher hedges after 4 s instead of 1 s for up to ten uploads.

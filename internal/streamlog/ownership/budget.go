@@ -3,6 +3,9 @@ package ownership
 import (
 	"slices"
 	"time"
+
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // A fault concerns many streams at once, and delay looks like a fault. So each reaction has a budget for the process. The
@@ -31,7 +34,7 @@ const (
 	maintenancePerTickWithoutCPU = 1
 	maxMaintenanceBurst          = 100
 
-	// While most peers are late, a partner with a lease and a connection loses one stream in each doubtfulTakeoverInterval.
+	// A partner whose failure is doubtful loses one stream in each doubtfulTakeoverInterval.
 	doubtfulTakeoverInterval = 500 * time.Millisecond
 	maxDoubtfulTakeoverBurst = 8
 )
@@ -106,6 +109,8 @@ type budgets struct {
 	maintenance            budget
 	// areMostPeersLate is the result of Node.areMostPeersLate at the last tick.
 	areMostPeersLate bool
+	// timelyRemotePingAt is the result of Node.findTimelyRemotePing at the last tick.
+	timelyRemotePingAt time.Time
 }
 
 func newBudgets() budgets {
@@ -141,7 +146,34 @@ func (n *Node) refillBudgets() {
 		doubtfulCount, b.nextDoubtfulTakeoverAt = min(doubtfulCount+1, maxDoubtfulTakeoverBurst), n.now.Add(doubtfulTakeoverInterval)
 	}
 	b.doubtfulTakeovers.refillUnits(n.now, doubtfulCount)
-	b.areMostPeersLate = n.areMostPeersLate()
+	b.areMostPeersLate, b.timelyRemotePingAt = n.areMostPeersLate(), n.findTimelyRemotePing()
+}
+
+func (n *Node) isPeerLate(id cluster.NodeID) bool {
+	return n.isSuspected(id) || n.peers[id].roundTrip.getValue(n.now) > silenceTimeout
+}
+
+// findTimelyRemotePing returns the send time of the newest answered ping of the peers in other regions that are not late.
+func (n *Node) findTimelyRemotePing() (sentAt time.Time) {
+	roster := n.membership.GetRoster()
+	self, _ := roster.GetMember(n.self.ID)
+	for id, p := range n.peers {
+		if member, _ := roster.GetMember(id); member.Live && member.Region != self.Region && !n.isPeerLate(id) {
+			sentAt = timing.GetLater(sentAt, p.answeredPingAt)
+		}
+	}
+	return sentAt
+}
+
+// isFailureDoubtful reports whether this server or its region's network may be the cause of the partner's timeout. Neither is
+// if this server has CPU time, and another region has answered in time after the partner was silent for silenceTimeout.
+// The new backups of the first takeovers give such answers even if all former partners are silent.
+func (s *stream) isFailureDoubtful() bool {
+	n := s.node
+	if !n.budgets.areMostPeersLate || s.detector.partnerRestarted || !s.mayPartnerRun() {
+		return false
+	}
+	return n.lacksCPU() || !n.budgets.timelyRemotePingAt.After(n.openPeer(s.getPartner().ID).pongAt.Add(silenceTimeout))
 }
 
 // areMostPeersLate reports whether most of the pinged servers that have a lease and a connection are late, in more than
@@ -154,7 +186,7 @@ func (n *Node) areMostPeersLate() bool {
 		if !member.Live || p.disconnected || n.now.Sub(p.lastPingAt) > silenceTimeout {
 			continue
 		}
-		if peerCount++; n.isSuspected(id) || p.roundTrip.getValue(n.now) > silenceTimeout {
+		if peerCount++; n.isPeerLate(id) {
 			lateRegions = append(lateRegions, member.Region)
 		}
 	}
@@ -188,7 +220,7 @@ func (co *coordinator) admitTransition(reason Reason) bool {
 	}
 	switch {
 	case s.sealReason != reasonNone:
-	case reason == ReasonFailover && b.areMostPeersLate && !s.detector.partnerRestarted && s.mayPartnerRun():
+	case reason == ReasonFailover && s.isFailureDoubtful():
 		if !b.doubtfulTakeovers.takeUnit(n.now, &t.doubtfulTicket) {
 			return false
 		}

@@ -172,14 +172,34 @@ func TestPollsHaveABudgetAndReachEveryStream(t *testing.T) {
 }
 
 func TestMostPartnersAreReplacedOnlyAfterTheirLeases(t *testing.T) {
+	for name, addDoubt := range map[string]func(s *loadedServer){
+		"only the own region answers": func(s *loadedServer) {
+			s.members[3].Region = s.members[0].Region
+			s.roster = cluster.NewRoster(s.members)
+		},
+		"CPU shortage": func(s *loadedServer) { s.queueDelay = time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startLoadedServer(t, 0)
+			s.isSilent["s1"], s.isSilent["s2"] = true, true
+			addDoubt(s)
+			s.runFor(9 * time.Second)
+			expectCount(t, "failovers while the partners have leases", s.failoverCount, 1, 30)
+			s.members[1].Live, s.members[2].Live = false, false
+			s.roster = cluster.NewRoster(s.members)
+			s.runFor(5 * time.Second)
+			expectCount(t, "failovers", s.failoverCount, loadedStreamCount, loadedStreamCount)
+		})
+	}
+}
+
+func TestSilentPartnersAreReplacedAtOnceIfAnotherRegionAnswers(t *testing.T) {
 	s := startLoadedServer(t, 0)
 	s.isSilent["s1"], s.isSilent["s2"] = true, true
-	s.runFor(9 * time.Second)
-	expectCount(t, "failovers while the partners have leases", s.failoverCount, 1, 30)
-	s.members[1].Live, s.members[2].Live = false, false
-	s.roster = cluster.NewRoster(s.members)
-	s.runFor(5 * time.Second)
-	expectCount(t, "failovers", s.failoverCount, loadedStreamCount, loadedStreamCount)
+	s.runFor(3 * time.Second)
+	expectCount(t, "failovers after 3 s", s.failoverCount, 128, loadedStreamCount)
+	s.runFor(3 * time.Second)
+	expectCount(t, "failovers after 6 s", s.failoverCount, loadedStreamCount, loadedStreamCount)
 }
 
 func TestOnlySilentPartnerIsReplacedDuringACPUShortage(t *testing.T) {
