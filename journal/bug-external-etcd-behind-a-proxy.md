@@ -18,5 +18,29 @@ minimum number. If no running node had seen the lost changes, a stream reused it
 
 **Cost,** only with an external etcd: one round trip for each new broadcast and forced failover, and one request every 2 s for each node.
 
-**Remainder.** A transaction cannot depend on the leader's identity. So a proxy can still hold one swap, for its timeout of 10 s, and send it to a restarted etcd.
-Numbers are reused only if in those 10 s another pair starts the same stream, saves a segment and loses contact, and etcd then starts from a copy that has everything that the first node has seen.
+## A swap that the proxy delays
+
+**Found by** an independent, model-run test of the fix above. A proxy held one pair's swap for 4.5 s. Meanwhile etcd was copied, another pair saved number 1 and was killed,
+and etcd started from the copy. Number 1 had two contents in 2 of 2 runs.
+
+**Cause.** The uptime check preceded the swap's only transaction. We had called that an assumption, because a transaction cannot depend on the leader's identity. That excludes only designs with one transaction.
+
+| Option, by reasoning | Result |
+|---|---|
+| Each holder checks before its first number, and abandons the epoch after a raise | Not built. It changes the ownership protocol and its model |
+| A marker, the check, and then the swap on the condition of the marker | The proxy can delay the second transaction instead |
+| The same, and a node that finds a foreign marker raises the minimum number | Numbers would jump whenever two servers race for a stream |
+| **The marker is the whole swap, and a node that finds one completes it** | Chosen. A delay of the first transaction meets the check. A delay of the second has the outcome of a copy from after the swap |
+
+**Fix.** `internal/metadata/pendingswap.go`. Embedded etcd and sealed swaps keep one transaction.
+
+**Measured** with etcd 3.7.4 and a gRPC proxy, one run each. With the first transaction delayed, the number jumped. With the second delayed, the other pair got 503, and number 1 had one content.
+
+**Tests.** `TestSwapThatAProxyDelaysAcrossAStartOfAnExternalEtcdConflicts`, `TestUnsealedSwapCompletesOneThatAProxyDelays`, `TestOutdatedPendingSwapIsNotCompleted`.
+
+**Cost,** only with an external etcd: one more write for each epoch without a seal. If a server stops between its two transactions, the stream's next unsealed swap
+completes that epoch, however late, and announces its events with their original time. The stream then recovers as if that server had stopped just after its swap.
+
+**Remainder,** by reasoning. A holder that the delayed swap replaces can return during the delay. Its sealed swap ignores the pending one, and its lease makes other nodes discard it.
+If it then assigns numbers of the delayed epoch and is lost before the rollback, they are reused. `TestSealedSwapDoesNotOvertakeOneThatAProxyDelays` shows the first step.
+The first option would cover this case.

@@ -23,6 +23,8 @@ const (
 	revocationKey = store.KeyRoot + "revocation" // Has the last keyChange.
 	relayPrefix   = store.KeyRoot + "relays/"    // One key for each region; see RelayProtocol.
 	windowPrefix  = store.KeyRoot + "windows/"   // Empty values; see PublishWindows.
+
+	pendingSwapPrefix = store.KeyRoot + "pending-swaps/"
 )
 
 // Options configures a Client.

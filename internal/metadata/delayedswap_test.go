@@ -10,8 +10,10 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -58,9 +60,84 @@ func TestSwapThatAProxyDelaysAcrossAStartOfAnExternalEtcdConflicts(t *testing.T)
 	})
 	_, isSwapped, err := client.SwapStream(t.Context(), getRecord(t, client, "s"), metadata.SwapOptions{IsUnsealed: true})
 	requireSuccess(t, err)
+	if isSwapped {
+		t.Error("the swap was applied under the minimum number from before the start")
+	}
+	requireNoPendingSwap(t, etcd)
+}
+
+func requireNoPendingSwap(t *testing.T, etcd *metadatatest.Etcd) {
+	t.Helper()
+	stored, err := openMaintenance(t, etcd).GetEtcdClient().Get(t.Context(), "/bitlark/pending-swaps/s")
+	if requireSuccess(t, err); stored.Count != 0 {
+		t.Errorf("pending swap = %s, expected none", stored.Kvs[0].Value)
+	}
+}
+
+// swapResult has the results of SwapStream.
+type swapResult struct {
+	current   metadata.StreamRecord
+	isSwapped bool
+	err       error
+}
+
+// startBroadcast swaps the absent record of stream "s".
+func startBroadcast(ctx context.Context, client *metadata.Client, broadcastID string, options metadata.SwapOptions) (result swapResult) {
+	record := metadata.StreamRecord{Stream: "s", Epoch: 1, FirstNumber: 1, Live: true, BroadcastID: broadcastID}
+	result.current, result.isSwapped, result.err = client.SwapStream(ctx, record, options)
+	return result
+}
+
+// raceWithDelayedSwap runs a swap with otherOptions while the last write of an unsealed swap is delayed. If the other swap
+// is applied, a rollback to the start of the delay lets both assign number 1.
+func raceWithDelayedSwap(t *testing.T, etcd *metadatatest.Etcd, otherOptions metadata.SwapOptions) (delayed, other swapResult) {
+	otherClient, otherResult := etcd.StartClient(t, newMember("b")), make(chan swapResult, 1)
+	client := startDelayedClient(t, etcd, "/streams/s", func() { otherResult <- startBroadcast(t.Context(), otherClient, "other", otherOptions) })
+	delayed = startBroadcast(t.Context(), client, "delayed", metadata.SwapOptions{IsUnsealed: true})
+	return delayed, <-otherResult
+}
+
+func TestUnsealedSwapCompletesOneThatAProxyDelays(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	delayed, other := raceWithDelayedSwap(t, etcd, metadata.SwapOptions{IsUnsealed: true})
+	if other.err != nil || other.isSwapped || other.current.BroadcastID != "delayed" {
+		t.Errorf("the other swap returned %+v, expected a conflict with the delayed one", other)
+	}
+	if delayed.err != nil || !delayed.isSwapped || delayed.current.Revision != other.current.Revision {
+		t.Errorf("the delayed swap returned %+v, expected success at revision %d", delayed, other.current.Revision)
+	}
+	requireNoPendingSwap(t, etcd)
+}
+
+func TestSealedSwapDoesNotOvertakeOneThatAProxyDelays(t *testing.T) {
+	t.Parallel()
+	_, other := raceWithDelayedSwap(t, startExternalEtcd(t), metadata.SwapOptions{})
+	requireSuccess(t, other.err)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if isSwapped {
-			t.Error("the swap was applied under the minimum number from before the start")
+		if other.isSwapped {
+			t.Error("the sealed swap was applied, expected a conflict with the delayed one")
 		}
 	})
+}
+
+func TestOutdatedPendingSwapIsNotCompleted(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client, etcdClient := etcd.StartClient(t, newMember("a")), openMaintenance(t, etcd).GetEtcdClient()
+	for stream, change := range map[string]func(*metadata.PendingSwap){
+		"restored": func(pending *metadata.PendingSwap) { pending.Record.Writer.MinNumber++ },
+		"raised":   func(pending *metadata.PendingSwap) { pending.ColdStartMinimum++ },
+		"changed":  func(pending *metadata.PendingSwap) { pending.Revision++ },
+		"live":     func(pending *metadata.PendingSwap) { pending.Options.RemovedHolders = []cluster.NodeID{"a"} },
+	} {
+		pending := metadata.PendingSwap{Record: metadata.StreamRecord{Stream: stream}, Options: metadata.SwapOptions{IsUnsealed: true}}
+		change(&pending)
+		_, err := etcdClient.Put(t.Context(), "/bitlark/pending-swaps/"+stream, store.EncodeValue(pending))
+		requireSuccess(t, err)
+		record := metadata.StreamRecord{Stream: stream, Epoch: 1}
+		if current, isSwapped, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true}); !isSwapped {
+			t.Errorf("stream %q: the swap returned %+v and error %v, expected success", stream, current, err)
+		}
+	}
 }

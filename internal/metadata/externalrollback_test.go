@@ -220,10 +220,19 @@ func TestSlowAnswersOfAnExternalEtcdAreNoStart(t *testing.T) {
 	}
 }
 
-// writeUptime makes a node on an external etcd raise the minimum number.
+// writeUptime makes a node on an external etcd raise the minimum number, and store a pending swap.
 func writeUptime(t *testing.T, h *replayHarness) {
 	h.etcd.IsExternal = true
-	_, stop := h.startNode("external", metadata.Position{})
+	client, stop := h.startNode("external", metadata.Position{})
+	testwait.WaitUntil(t, time.Minute, func() error { // A raise after the read is a conflict.
+		record := getRecord(t, client, "unsealed")
+		record.Retired = true
+		_, isSwapped, err := client.SwapStream(t.Context(), record, metadata.SwapOptions{IsUnsealed: true})
+		if err == nil && !isSwapped {
+			return errors.New("the unsealed swap has conflicted")
+		}
+		return err
+	})
 	stop()
 	h.etcd.IsExternal = false
 	h.checkReplay("a detected start of an external etcd")

@@ -99,13 +99,17 @@ func (c *StreamStore) SwapStream(
 	ctx context.Context, record StreamRecord, options SwapOptions,
 ) (current StreamRecord, swapped bool, err error) {
 	now := time.Now()
-	outboxWrites := buildOutboxWrites(now, record.Stream, record.announceChanges(now, options.FailoverReason)...)
-	return c.swapStream(ctx, record, options, outboxWrites, c.keys.keyFollower.getAccessRevision())
+	events := record.announceChanges(now, options.FailoverReason)
+	if options.IsUnsealed && c.etcd.IsExternal() {
+		return c.swapInTwoPhases(ctx, record, options, events, now)
+	}
+	return c.swapStream(ctx, record, options, nil, buildOutboxWrites(now, record.Stream, events...), c.keys.keyFollower.getAccessRevision())
 }
 
 // swapStream requires that the key table has the stream's access as of accessRevision. It starts again after a later change.
 func (c *StreamStore) swapStream(
-	ctx context.Context, record StreamRecord, options SwapOptions, outboxWrites []clientv3.Op, accessRevision int64,
+	ctx context.Context, record StreamRecord, options SwapOptions,
+	otherConditions []clientv3.Cmp, otherWrites []clientv3.Op, accessRevision int64,
 ) (current StreamRecord, swapped bool, err error) {
 	if err := c.keys.clearNeedsKey(ctx, &record); err != nil {
 		return StreamRecord{}, false, err
@@ -114,13 +118,14 @@ func (c *StreamStore) swapStream(
 	if err != nil {
 		return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 	}
+	conditions = append(conditions, otherConditions...)
 	presentKey, absentKey := getStreamKey(record.Stream, record.isStoredAsRetired), getStreamKey(record.Stream, !record.isStoredAsRetired)
 	record.Writer, record.Access = c.etcd.GetWriter(), max(record.Access, c.keys.GetKeyTable().GetAccess(record.Stream))
 	encoded := store.EncodeValue(record)
 	// A record is under at most one of its two keys, and an absent key has revision 0.
 	conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(presentKey), "=", record.Revision),
 		store.CompareNotChangedAfter(accessPrefix+record.Stream, accessRevision))
-	writes := append([]clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}, outboxWrites...)
+	writes := append([]clientv3.Op{clientv3.OpPut(getStreamKey(record.Stream, record.Retired), encoded)}, otherWrites...)
 	if record.Revision == 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(absentKey), "=", 0))
 	} else if record.Retired != record.isStoredAsRetired {
@@ -163,11 +168,11 @@ func (c *StreamStore) swapStream(
 		if err := c.keys.keyFollower.mergeAccessRead(record.Stream, response.Responses[2]); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
-		return c.swapStream(ctx, record, options, outboxWrites, changedAt)
+		return c.swapStream(ctx, record, options, otherConditions, otherWrites, changedAt)
 	}
 	if err == nil && current.Revision == record.Revision && current.isStoredAsRetired != record.isStoredAsRetired {
 		record.isStoredAsRetired = current.isStoredAsRetired // record is no copy of a result of this package.
-		return c.swapStream(ctx, record, options, outboxWrites, accessRevision)
+		return c.swapStream(ctx, record, options, otherConditions, otherWrites, accessRevision)
 	}
 	if err != nil || !result.IsRepeated {
 		if checksEnd {

@@ -68,6 +68,9 @@ func (c coldStartCheck) GetRequestMetadata(ctx context.Context, _ ...string) (ma
 	return nil, nil
 }
 
+// IsExternal returns the option of that name.
+func (c *Conn) IsExternal() bool { return c.isExternal }
+
 // ConfirmUptime is DetectColdStart, but also detects a start that has changed no connection, as behind a proxy. Concurrent calls
 // share one request.
 func (c *Conn) ConfirmUptime(ctx context.Context) error {
