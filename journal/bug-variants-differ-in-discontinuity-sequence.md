@@ -19,3 +19,6 @@ have `AwaitsDiscontinuity`, and live playlists list them and their parts as gaps
 **Cost.** Live HLS playlists omit one saved segment of the lossy rendition, plus its lag. The live endpoint and clips keep those segments, but now have the shared discontinuity in every rendition.
 
 **Tests.** `TestLossOfOneRenditionGetsADiscontinuityTagInAll`, `TestSegmentThatAwaitsADiscontinuityIsListedAsAGap` and `TestPartsThatAwaitADiscontinuityAreListedAsGaps`.
+
+**Still open.** A live playlist lists the saved segments before the shared discontinuity as gaps, so its players skip them. An independent, model-run check of a recorded history reported that in 437 of 917 listed gaps.
+`TestSavedSegmentAfterTheLossOfOneRenditionIsPlayable` is its expected failure. A playlist could instead wait until every rendition has begun a number, which delays all of them.

@@ -547,3 +547,17 @@ Nine hosts with 1.5 MB segments, real delays and 0.1% loss went through seven po
 in or just before an outage or a fence of etcd. No number had two contents, and no restricted stream was served. [The journal](independent-check-of-ingress-and-access.md#results-at-bc558e89) has each.
 
 
+
+### Guards
+
+A raid figure counts only with these. Each is the worst of the nine HTTPS raids, or of the four simulated ones.
+
+| Guard | Limit | Measured | Simulated |
+|---|---|---|---|
+| Violations; skipped segments; reversals of the replica count | 0 | 0 | 0 |
+| Rise of the background's p99 during a raid, or a simulated `hot-key` | 20% | 11% | Under 1% |
+| Refused joins; redirects at p99 | 0.1%; 1 | 0; 1 | 0; 1 |
+| Encoder to last byte, p99; upload acknowledgement, p99 | 1,500; 500 | 1,308; 243 | |
+| Copy bytes for each delivered byte, in `raid-click` at full scale | 0.11 | | 0.103 |
+| `overload` at scale 0.1: peak goodput; admitted viewers dropped | 85%; 0 | | 87%; 0 |
+
