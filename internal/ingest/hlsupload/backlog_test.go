@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"bitlark.example/bitlark/internal/ingest"
 )
 
 // uploadDuringOutage sends files with chunked bodies, in runs of runFileCount, and expects all to be saved in order.
@@ -69,4 +71,39 @@ func TestFilesWithAnUnverifiedKeyKeepTheirOrderAcrossRuns(t *testing.T) {
 			uploadDuringOutage(t, server, cluster, 24, 8, 2100*time.Millisecond)
 		})
 	}
+}
+
+// slowIngest takes 600 ms for each file, as an owner does that limits the rate of a backlog.
+type slowIngest struct{ *fakeCluster }
+
+func (s slowIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
+	time.Sleep(600 * time.Millisecond)
+	return s.fakeCluster.UploadSegment(ctx, upload)
+}
+
+// A directory node sends an unanswered file to another server, where it overtakes the backlog.
+func TestKeyWaitCountsAgainstTheResponseTimeOfAFileBehindABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 80
+		cluster := &fakeCluster{etcdReturnsAt: time.Now().Add(70 * time.Second)}
+		server := newTestServer(cluster)
+		server.options.Ingest = slowIngest{cluster}
+		var requests sync.WaitGroup
+		var expected []string
+		for index := range fileCount {
+			expected = append(expected, fmt.Sprint(index))
+			requests.Go(func() {
+				startedAt := time.Now()
+				server.putFile(fmt.Sprintf("index%d.ts", index), fmt.Sprint(index))
+				if responseTime := time.Since(startedAt); responseTime > saveTimeout+time.Second {
+					t.Errorf("file %d got its response after %v, expected at most %v", index, responseTime, saveTimeout+time.Second)
+				}
+			})
+			time.Sleep(1010 * time.Millisecond)
+		}
+		requests.Wait()
+		if server.WaitForFiles(t.Context()); !slices.Equal(cluster.bodies, expected) {
+			t.Errorf("saved %q, expected %d files in order", cluster.describeSaved(), fileCount)
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (e *encoder) getSaveDeadline(receivedAt time.Time) (deadline time.Time) {
 	return deadline
 }
 
-// withSaveDeadline returns a context that ends at getSaveDeadline, or at saveTimeout if the server has no memory to hold
+// withSaveDeadline returns a context that ends at getSaveDeadline, or at the deadline of response if the server has no memory to hold
 // bodyBytes. Its own Deadline is that of ctx. The caller must not use response until it has called the returned function.
 func (e *encoder) withSaveDeadline(
 	ctx context.Context, receivedAt time.Time, response *detachableResponse, bodyBytes int,
@@ -77,7 +77,7 @@ func (e *encoder) withSaveDeadline(
 		defer cancel(context.DeadlineExceeded)
 		isExtended := func() bool { return time.Now().Before(e.getSaveDeadline(receivedAt)) }
 		byteCount := int64(bodyBytes + requestOverheadBytes)
-		if !timing.SleepFor(ctx, time.Until(receivedAt.Add(saveTimeout))) || !isExtended() || !e.service.heldBytes.TryAcquire(byteCount) {
+		if !timing.SleepFor(ctx, time.Until(response.getDeadline(receivedAt))) || !isExtended() || !e.service.heldBytes.TryAcquire(byteCount) {
 			return
 		}
 		defer e.service.heldBytes.Release(byteCount)

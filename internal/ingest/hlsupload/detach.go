@@ -23,6 +23,8 @@ type detachableResponse struct {
 	finished   chan struct{}
 	isDetached bool
 	isHeld     atomic.Bool
+	// keyWaitTime is how long the request has waited for its key before its body was read, in whole seconds.
+	keyWaitTime time.Duration
 }
 
 // Unwrap serves http.ResponseController.
@@ -30,6 +32,15 @@ func (r *detachableResponse) Unwrap() http.ResponseWriter { return r.ResponseWri
 
 // IsHeld serves requestbody.IsHeld.
 func (r *detachableResponse) IsHeld() bool { return r.isHeld.Load() }
+
+// getDeadline returns the time by which the request, whose body has arrived at receivedAt, must be answered or held. A directory
+// node sends an unanswered file to another server too, where it would overtake the files that are held here.
+func (r *detachableResponse) getDeadline(receivedAt time.Time) time.Time {
+	if r.isDetached {
+		return receivedAt.Add(saveTimeout)
+	}
+	return receivedAt.Add(saveTimeout - r.keyWaitTime)
+}
 
 // detach ends the response. Later writes are discarded, and the body of the request must not be read.
 func (r *detachableResponse) detach() {

@@ -79,6 +79,7 @@ func (s *Service) authorizeFile(response *detachableResponse, request *http.Requ
 	}
 	startedAt := time.Now()
 	err = s.waitForKey(response, request, check, api.MayBeInitializationSection(request))
+	response.keyWaitTime = time.Since(startedAt).Truncate(time.Second)
 	_, isTransient := getRetryDelay(err)
 	if waitTime := time.Since(startedAt); !isTransient || waitTime < saveTimeout || waitTime >= maxHoldTime ||
 		(request.Method != http.MethodPut && request.Method != http.MethodPost) {
