@@ -66,3 +66,24 @@ func TestRunKeepsItsFilesWhileItsFailoverWaitsForEtcd(t *testing.T) {
 		c.waitForFiles()
 	})(t)
 }
+
+func TestRunWithVariantsEndsWhileEtcdIsSlowOrDown(t *testing.T) {
+	for name, startFault := range map[string]func(*hlsCluster){
+		"slow": func(c *hlsCluster) { c.etcdDelay = 3500 * time.Millisecond },
+		"down": func(c *hlsCluster) { time.AfterFunc(7*time.Second, func() { c.isEtcdDown.Store(true) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithHLSCluster(t, func(c *hlsCluster) {
+				startFault(c)
+				for number := range 2 {
+					variantSender{number: number, fileCount: 20, delay: time.Duration(number) * 170 * time.Millisecond}.startRequests(c)
+				}
+				c.waitForFiles()
+				time.Sleep(time.Second)
+				if actual, expected := c.describeRendition("v1"), describeFiles("1.", 0, 20); c.IsLive() || actual != expected {
+					c.t.Errorf("live = %v with %q in rendition v1, expected false with %q", c.IsLive(), actual, expected)
+				}
+			})
+		})
+	}
+}

@@ -32,10 +32,15 @@ type variantOffers struct {
 	offered               []metadata.EncoderRendition
 	bitrates              map[string]media.BitrateEstimator
 	recoveredInitSections map[string][]byte
+	// endIndexes has the EndIndex of each rendition whose playlist has ended at this server. Each read of etcd replaces run.record.
+	endIndexes map[string]uint64
 }
 
 func newVariantOffers() variantOffers {
-	return variantOffers{turn: semaphore.NewWeighted(1), bitrates: make(map[string]media.BitrateEstimator), recoveredInitSections: make(map[string][]byte)}
+	return variantOffers{
+		turn: semaphore.NewWeighted(1), bitrates: make(map[string]media.BitrateEstimator),
+		recoveredInitSections: make(map[string][]byte), endIndexes: make(map[string]uint64),
+	}
 }
 
 // mergeVariant adds variant to variants, or completes its element. It ignores a variant beyond the limit.

@@ -127,19 +127,17 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 			break
 		}
 	}
-	markEnd := func(record *metadata.EncoderRecord) {
-		if index := findRendition(record.Renditions, name); index >= 0 {
-			record.Renditions = slices.Clone(record.Renditions)
-			record.Renditions[index].EndIndex = last.sequence + 1
+	r.updateState(func() {
+		if findRendition(r.record.Renditions, name) >= 0 {
+			r.variants.endIndexes[name] = last.sequence + 1
 		}
-	}
+	})
 	update, cancel := context.WithTimeout(ctx, reorderTimeout)
 	defer cancel()
-	if r.updateInTurn(update, func(record *metadata.EncoderRecord) error { markEnd(record); return nil }) != nil {
-		r.updateState(func() { markEnd(&r.record) }) // Without etcd, the run ends if all of its playlists reach this server.
-	}
+	// If etcd is slow or down, the run ends if all of its playlists reach this server.
+	_ = r.updateInTurn(update, func(record *metadata.EncoderRecord) error { *record = r.addEndIndexes(*record); return nil })
 	var endIndex uint64
-	for _, variant := range r.getRecord().Renditions {
+	for _, variant := range r.addEndIndexes(r.getRecord()).Renditions {
 		if endIndex = max(endIndex, variant.EndIndex); variant.EndIndex == 0 {
 			return nil
 		}
@@ -151,6 +149,17 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		r.updateHints(ctx, func(record *metadata.EncoderRecord) { record.HasEnded = true })
 	}
 	return err
+}
+
+// addEndIndexes returns record with the ends of the playlists that have reached this server.
+func (r *run) addEndIndexes(record metadata.EncoderRecord) metadata.EncoderRecord {
+	record.Renditions = slices.Clone(record.Renditions)
+	r.readState(func() {
+		for index, variant := range record.Renditions {
+			record.Renditions[index].EndIndex = cmp.Or(r.variants.endIndexes[variant.Name], variant.EndIndex)
+		}
+	})
+	return record
 }
 
 // checkAlignment reports an entry whose duration differs in another playlist.
