@@ -9,3 +9,5 @@
 **Test.** `TestOverloadedServerDoesNotTakeARunningBroadcastForAStart`. Without the fix, all four cases get `no-capacity`.
 
 **Cost.** One batched read for each start that a server refuses. Directory nodes repeat a refusal without one.
+In one run of [twice the capacity](save-overload.md#twice-the-capacity), with 7,000 offered broadcasts, the servers made about 160 reads a second, and nothing collapsed.
+From 20 to 30 s about 3,300 broadcasts saved, 89% in time, and in the next 10 s about 3,900, 80% in time. Earlier runs had over 90%. No run without the fix was made beside it.
