@@ -54,12 +54,20 @@ A shortage at a limit of 140%. All rows but the first have the servers' changes.
 The fourth row also ended dials after 0.8 s, kept those that follow a backoff, learned from slow handshakes and halved the budget for 20 s. None of that had an effect beyond the noise, also
 with a paused region (10 to 16 s in nine runs). Halving and the smaller budget would weaken the bound of a resume, so all were dropped.
 
-**Why the bound of 4 s cannot hold for every viewer.** After a late response, a viewer sees the same silence whether the queue persists or has ended and its server has paused. For the second case it must ask
+**Why this design does not keep the bound of 4 s for every viewer.** After a late response, a viewer sees the same silence whether the queue persists or has ended and its server has paused. For the second case it must ask
 another node within 4 s, so it does that in the first case too, at each poll. That is one more exchange for each poll at least, and three with silent standbys. While the round trip R exceeds the timeout, a viewer then offers
-(1 + k) / R exchanges a second for k such requests, against 0.5 in health. With a capacity of c times the healthy load, R settles at 2 (1 + k) / c seconds. That exceeds 2.9 s for c below 1.38 with k = 1, and below 2.76 with k = 3,
-even if no handshake is needed. Reuse also completes up to four handshakes for each viewer, which is the third row.
+(1 + k) / R exchanges a second for k such requests, against 0.5 in health. With a capacity of c times the healthy load, R settles at 2 (1 + k) / c seconds. That exceeds 2.9 s for c below 1.38 with k = 1, and below 2.76 with k = 3.
+Reuse also completes up to four handshakes for each viewer, which is the third row.
 
-So the bound is given up only for the poll after a response that took over 2.9 s, while a handshake took over 0.4 s and none took less. A slow server on an idle path changes no timeout.
+This is an argument about this design, which that row supports. It does not prove that recovery and the bound conflict in every design. Its premises are:
+
+- **The timeout is 2.9 s,** which leaves 1.1 s for a handshake and a cold replica. A refusal also meets the bound, so a request that forbids waiting could start at 3.6 s on an open connection.
+  With k = 1, R exceeds that only for c below 1.11, a load above 90%. At 80%, R would settle at 3.2 s and the extra requests would stop. That design was not tried.
+- **k = 3 needs silent standbys,** as in a paused region, while the promise names only the viewer's own server. With k = 3 and 3.6 s, the conflict remains for c below 2.2.
+- **Each extra request costs a whole exchange, and all viewers have the same R.**
+
+So the bound is given up only for the poll after a response that took over 2.9 s, while a handshake took over 0.4 s and none took less. Each further late response renews that without a handshake.
+An unanswered handshake counts, so an outage of the viewer's own link qualifies too. The checker has no such exception. A slow server on an idle path changes no timeout.
 
 In the model of `TestViewersRecoverInTimeBehindADeepPacketQueue`, which charges a canceled dial as a complete one, 03ac1ae5 never recovers. The chosen design needs 71 s at 110%, 56 s at 125%, 31 s at 165% and 17 s at 300% (simulated).
 

@@ -16,6 +16,10 @@ const (
 	minQueueDelay = timeouts.PathAllowance / 8
 	// From minCongestionDelay, no lookup or handshake completes within its timeout.
 	minCongestionDelay = timeouts.PathAllowance
+	// maxBypassRoundTrip limits updateQueueBypass, because retransmissions can inflate the delay of the peers' messages.
+	maxBypassRoundTrip = 2 * minQueueDelay
+	// bypassLifetime covers a hold, a refusal and its hint.
+	bypassLifetime = timeouts.FreshnessBound
 )
 
 // Upper limits of the random hint of a general refusal.
@@ -52,14 +56,24 @@ func (s *Service) isNetworkCongested() bool { return s.options.GetQueueDelay() >
 // A queue shows too late if all viewers are due at once, as when a partition is detected late, or a popular stream has no proof.
 func (s *Session) refuseUnderCongestion() error {
 	switch {
-	case s.service.isNetworkCongested():
+	case !s.bypassesQueue && s.service.isNetworkCongested() && !s.Policy.KeepsToken:
 		return s.newGeneralRefusal(maxCongestionHint)
-	case s.service.hasNetworkQueue() && s.canPostponeEvacuation():
+	case !s.bypassesQueue && s.service.hasNetworkQueue() && s.canPostponeEvacuation():
 		return s.newGeneralRefusal(maxEvacuationHint)
 	case s.hasSlot && !s.Policy.KeepsToken && !s.service.options.IsSaturated() && !s.service.releaseBudget.Allow():
 		return s.newGeneralRefusal(maxCongestionHint)
 	}
 	return nil
+}
+
+// updateQueueBypass reports whether a recent round trip of the viewer was shorter than the queue's one-way delay. That queue is
+// then only on the path from the peers, and a handshake with another server does not prolong it. The result outlasts a
+// refusal, whose hint lengthens the next requestGap. It requires exclusive access to attached.
+func (s *Session) updateQueueBypass(attached *slot, requestGap time.Duration) bool {
+	if requestGap > 0 && s.service.hasNetworkQueue() && requestGap < min(s.service.options.GetQueueDelay(), maxBypassRoundTrip) {
+		attached.bypassedQueueAt = s.receivedAt
+	}
+	return s.receivedAt.Sub(attached.bypassedQueueAt) < bypassLifetime
 }
 
 // canPostponeEvacuation reports whether getReleaseAge has released the viewer early, and the viewer obeys hints. It
@@ -76,12 +90,20 @@ func (s *Session) newGeneralRefusal(maxHint time.Duration) *api.Problem {
 	return refusal.WithRetryAfter(1 + rand.N(maxHint))
 }
 
-// computeHoldReduction returns the part of the viewer's silence timeout that a queue in the network has used: the time since
-// the previous response, which ended at idleSince. After the whole hold, every viewer without a segment would dial its standbys.
-func (s *Session) computeHoldReduction(idleSince time.Time) time.Duration {
-	followsResponse := !s.Policy.KeepsToken && s.otherRequestCount == 0 && !idleSince.IsZero()
-	if !followsResponse || !s.service.hasNetworkQueue() || s.service.options.IsSaturated() {
+// computeRequestGap returns the time from the previous response, which ended at idleSince, to this request. That is at least
+// the viewer's round trip. It returns 0 if the request does not follow a response.
+func (s *Session) computeRequestGap(idleSince time.Time) time.Duration {
+	if s.Policy.KeepsToken || s.otherRequestCount > 0 || idleSince.IsZero() {
 		return 0
 	}
-	return min(max(s.receivedAt.Sub(idleSince), 0), timeouts.HoldTime-timeouts.ProofInterval)
+	return max(s.receivedAt.Sub(idleSince), 0)
+}
+
+// computeHoldReduction returns the part of the viewer's silence timeout that a queue in the network has used, which is
+// requestGap. After the whole hold, every viewer without a segment would dial its standbys.
+func (s *Session) computeHoldReduction(requestGap time.Duration) time.Duration {
+	if !s.service.hasNetworkQueue() || s.service.options.IsSaturated() {
+		return 0
+	}
+	return min(requestGap, timeouts.HoldTime-timeouts.ProofInterval)
 }

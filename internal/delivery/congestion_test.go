@@ -19,7 +19,7 @@ import (
 // setQueueDelay makes server a measure delay. Its caller must have no request in flight.
 func (f *fixture) setQueueDelay(delay time.Duration) {
 	synctest.Wait()
-	f.servers["a"].options.GetQueueDelay = func() time.Duration { return delay }
+	f.servers["a"].queueDelay.Store(&delay)
 }
 
 func isGeneralRefusal(result reply) bool {
@@ -212,6 +212,49 @@ func TestResumeAtTheTargetOfAMoveIsNotSentBack(t *testing.T) {
 		time.Sleep(timeouts.MaxProofAge)
 		if result := f.sendRequest(http.MethodGet, replaceServer(link, "b")); getRedirectHost(result) != "c" {
 			t.Errorf("response = %d to %q, expected a redirect to c", result.Code, result.next)
+		}
+	})
+}
+
+func TestServerWithASlowInboundLinkRedirectsViewersThatBypassTheQueue(t *testing.T) {
+	for _, testCase := range []struct {
+		delay, roundTrip, laterGap time.Duration
+		isRouterSilent, isRedirect bool
+	}{
+		{delay: minCongestionDelay, roundTrip: minQueueDelay, isRedirect: true},
+		{delay: minCongestionDelay, roundTrip: minQueueDelay, laterGap: time.Second, isRedirect: true},
+		{delay: minCongestionDelay, roundTrip: minQueueDelay, laterGap: bypassLifetime},
+		{delay: minCongestionDelay, roundTrip: 2 * minCongestionDelay},
+		{delay: 10 * minCongestionDelay, roundTrip: maxBypassRoundTrip},
+		{delay: minQueueDelay, roundTrip: time.Millisecond, isRouterSilent: true, isRedirect: true},
+		{delay: minQueueDelay, roundTrip: minQueueDelay, isRouterSilent: true},
+	} {
+		runPartitionScenario(t, func(t *testing.T, f *fixture) {
+			result := reply{next: f.joinViewers("a", 1)[0]}
+			f.setQueueDelay(testCase.delay)
+			f.setRouteTarget("b")
+			f.isRouterSilent.Store(testCase.isRouterSilent)
+			f.servers["a"].isPartitioned.Store(true)
+			time.Sleep(testCase.roundTrip)
+			for result = f.sendRequest(http.MethodGet, result.next); result.Code == http.StatusNoContent; {
+				time.Sleep(max(testCase.roundTrip, testCase.laterGap))
+				result = f.sendRequest(http.MethodGet, result.next)
+			}
+			if (result.Code == http.StatusTemporaryRedirect) != testCase.isRedirect || isGeneralRefusal(result) == testCase.isRedirect {
+				t.Errorf("%+v: response = %d %s to %q", testCase, result.Code, result.Body, result.next)
+			}
+		})
+	}
+}
+
+func TestCongestionAloneRefusesNoHLSPlayer(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.setQueueDelay(minCongestionDelay)
+		for _, policy := range []ClientPolicy{playerPolicy, {}} {
+			session := &Session{SessionRequest: SessionRequest{Policy: policy}, service: f.servers["a"].Service}
+			if err := session.refuseUnderCongestion(); (err == nil) != policy.KeepsToken {
+				t.Errorf("policy %+v: refusal = %v, expected one only without KeepsToken", policy, err)
+			}
 		}
 	})
 }

@@ -97,7 +97,9 @@
 //   - A refusal for a stale replica is general (api.Problem.IsGeneral), as under CPU saturation.
 //   - No viewer moves back to its own region.
 //
-// From minCongestionDelay, a stale replica causes no redirect and no lookup, and lost bodies are not announced.
+// From minCongestionDelay, a stale replica causes no redirect and no lookup except for HLS players, and lost bodies are not announced.
+// None of these refusals applies to a viewer whose own round trip shows that it is not behind the queue (updateQueueBypass).
+// If its lookup fails, it is redirected to a standby.
 //
 // With or without a queue, stale replicas send away at most an eighth of a server's viewers at once, and all of them within
 // minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints.

@@ -79,6 +79,7 @@ type testServer struct {
 	// isPartitioned stops segments and proofs.
 	isPartitioned atomic.Bool
 	isSaturated   atomic.Bool
+	queueDelay    atomic.Pointer[time.Duration] // Nil selects Hub.GetQueueDelay.
 	// clockOffset is the jump of the wall clock, and suspendedTime the part of it that the kernel reports as a suspension.
 	clockOffset, suspendedTime atomic.Int64
 }
@@ -120,6 +121,12 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 			Self: member, Network: network, Roster: fabric.Roster, Hub: hub, Raids: new(raid.Service), Router: f, Signer: signer, Scheduler: scheduler,
 			GetCopyBps: server.copyBps.Load, GetRepairBps: server.repairBps.Load, GetRequiredRepairBps: server.requiredRepairBps.Load,
 			IsSaturated: server.isSaturated.Load, IsCongested: server.isSaturated.Load, MaxSlotsPerAddress: maxSlotsPerAddress, Logger: logger,
+			GetQueueDelay: func() time.Duration {
+				if delay := server.queueDelay.Load(); delay != nil {
+					return *delay
+				}
+				return hub.GetQueueDelay()
+			},
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

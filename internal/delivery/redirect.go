@@ -108,8 +108,13 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		if redirect := s.leavePartition(reason); redirect != nil {
 			return redirect
 		}
+		if s.bypassesQueue && err != nil { // The answer to the lookup waits in the queue, and a standby needs none.
+			if standby := s.selectStandby(false); standby.ID != "" {
+				return s.newRedirect(standby, string(reason))
+			}
+		}
 	}
-	if reason == causeStale && !isSaturated && service.hasNetworkQueue() {
+	if reason == causeStale && !isSaturated && service.hasNetworkQueue() && !s.bypassesQueue {
 		return s.newGeneralRefusal(maxCongestionHint)
 	}
 	refusal := s.newRefusal(reason)

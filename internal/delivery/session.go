@@ -40,6 +40,8 @@ type Session struct {
 	isHead bool
 	// preferredWait is how long the client can wait for the response headers, or 0 if it has not said so.
 	preferredWait time.Duration
+	// bypassesQueue is the result of updateQueueBypass.
+	bypassesQueue bool
 	// holdReduction is the result of computeHoldReduction.
 	holdReduction time.Duration
 	// hasSpentLookupTime is true if the wait for a proof leaves no time for a redirect.
@@ -136,7 +138,8 @@ func (s *Session) beginRequest(attached *slot) {
 		if s.Policy.KeepsToken && s.Token != "" && s.Token == attached.departure.arrivalToken {
 			s.Hops, s.FollowsStale = 0, false
 		}
-		s.holdReduction = s.computeHoldReduction(attached.lease.GetIdleSince())
+		requestGap := s.computeRequestGap(attached.lease.GetIdleSince())
+		s.holdReduction, s.bypassesQueue = s.computeHoldReduction(requestGap), s.updateQueueBypass(attached, requestGap)
 		if !s.Policy.KeepsToken && s.after > attached.history.GetHighestNumber() { // Another server has served and counted the viewer.
 			attached.watchTime.countedUntil = time.Time{}
 		}

@@ -42,6 +42,8 @@ type slot struct {
 	grantedBps int64
 	// kept is the reservation for a higher rendition that the viewer has left.
 	kept keptReservation
+	// bypassedQueueAt is the arrival of the latest request whose round trip was shorter than the network's queue.
+	bypassedQueueAt time.Time
 	// isShed is true once the link cannot carry the viewer after a rise above grantedBps.
 	isShed    bool
 	isRemoved bool

@@ -1,0 +1,23 @@
+# A server with a slow inbound link refused its viewers
+
+**Found by** an independent, model-run test of the changes for [packet queues](packet-queue-recovery.md).
+
+**Symptom.** The packets from other nodes to one of three servers were limited to 1.2 Mbit/s. It refused its 30 viewers for 10 s, although the other servers were idle.
+
+**Cause.** `Hub.GetQueueDelay` measures what one server receives, so it cannot tell that server's link from a queue that all share. Every stale replica then caused a general refusal.
+
+**Fix.** Behind a shared queue, a request follows the previous response by at least a round trip through it. A viewer whose request follows sooner than the one-way delay, and within 100 ms, is not behind it.
+For 6 s it gets no refusal for the queue, and goes to a standby if its lookup fails. The budget for redirects still applies. HLS players give no such measurement, so they get a lookup despite congestion.
+
+| Version | Refusals | Skipped segments |
+|---|---|---|
+| 03ac1ae5, three runs | 0 | 0 to 5 |
+| With the bug, two runs | 121, 114 | 164, 160 |
+| Only the current request counts. **Failed:** the lookup waits in the queue, and the refusal's hint lengthens the next gap | 118 | 149 |
+| The measurement lasts 6 s | 13 | 36 |
+| **A failed lookup leads to a standby,** two runs | 0, 0 | 1, 19 |
+
+**Tests.** `TestServerWithASlowInboundLinkRedirectsViewersThatBypassTheQueue` and `TestCongestionAloneRefusesNoHLSPlayer`.
+
+**Cost and limits.** Each slot has 24 bytes more. The runs behind a shared packet queue were not repeated, and HLS players add handshakes to one, as at 03ac1ae5.
+Such a server still refuses joins, viewers with a round trip of 100 ms or more, and viewers that share its slow link.
