@@ -27,6 +27,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [congestion-control](congestion-control.md): Congestion control
 - [core-review](core-review.md): The core beside etcd's raft and mediamtx
 - [corrected-promises](corrected-promises.md): Checking the corrected promises
+- [cost-of-the-overload-fixes](cost-of-the-overload-fixes.md): What the fixes after 0.7.0 cost in a raid
 - [cpu-admission](cpu-admission.md): CPU admission without memory
 - [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage
 - [cpu-queue](cpu-queue.md): One CPU queue, and the limit of a shortage
@@ -210,6 +211,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-current-key-refused-after-restore](bug-current-key-refused-after-restore.md): The current key got 401 while a restore awaited servers
 - [bug-cut-off-servers-serve-takedown](bug-cut-off-servers-serve-takedown.md): Servers that were cut off together kept serving a stream after its takedown
 - [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
+- [bug-delayed-video-moves-segment-ends](bug-delayed-video-moves-segment-ends.md): Delayed video and low frame rates got wrong segment durations
 - [bug-diverged-etcd-members](bug-diverged-etcd-members.md): etcd members with different histories served as one cluster
 - [bug-documents-contradict-product](bug-documents-contradict-product.md): The documents contradicted the product
 - [bug-drain-beside-disk-fault](bug-drain-beside-disk-fault.md): A drain beside a full disk stopped every broadcast
@@ -281,6 +283,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-holders-one-epoch-behind-backup](bug-holders-one-epoch-behind-backup.md): After a restore, retries got 409 if the holders had crashed while ending the broadcast
 - [bug-http-framing-and-cookies](bug-http-framing-and-cookies.md): Ambiguous framing kept its connection, and cookies cost a goroutine
 - [bug-idle-broadcast-stays-live](bug-idle-broadcast-stays-live.md): A stream stayed live without a publisher
+- [bug-idle-server-delays-takeovers](bug-idle-server-delays-takeovers.md): An idle server delayed takeovers when two regions had silent servers
 - [bug-ingress-replaces-own-broadcast](bug-ingress-replaces-own-broadcast.md): The ingress took its own next broadcast for another encoder
 - [bug-ingress-spins-after-interruption](bug-ingress-spins-after-interruption.md): A connection of the ingress spun forever after both holders hung
 - [bug-initial-window-replaces-route](bug-initial-window-replaces-route.md): The script for the initial window deleted a default route
@@ -320,6 +323,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-owner-gets-no-large-packets](bug-owner-gets-no-large-packets.md): An owner whose large packets were dropped kept its stream
 - [bug-owner-without-etcd](bug-owner-without-etcd.md): An owner without etcd blocked the next broadcast
 - [bug-parameter-sets-are-dropped](bug-parameter-sets-are-dropped.md): The ingress dropped parameter sets
+- [bug-parts-dropped-behind-a-lossy-proxy](bug-parts-dropped-behind-a-lossy-proxy.md): A test of parts behind a lossy proxy fails now and then
 - [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
@@ -342,10 +346,12 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
 - [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once
 - [bug-rejected-encoders-leak-connections](bug-rejected-encoders-leak-connections.md): Each rejected encoder leaked a connection to a directory node
+- [bug-release-budget-refuses-on-idle-network](bug-release-budget-refuses-on-idle-network.md): The budget of redirects refuses viewers on an idle network (open)
 - [bug-removal-of-moved-server](bug-removal-of-moved-server.md): `bitlark remove` accepted a running server that had moved since the backup
 - [bug-removal-of-running-awaited-server](bug-removal-of-running-awaited-server.md): `bitlark remove` accepted a running server after a restore
 - [bug-removed-playback-secret](bug-removed-playback-secret.md): A server accepted a removed playback secret after a restore
 - [bug-rendition-taken-for-broadcast](bug-rendition-taken-for-broadcast.md): One rendition's state was taken for the broadcast's
+- [bug-repair-follows-fastest-write](bug-repair-follows-fastest-write.md): A repair slowed to one segment for each commit
 - [bug-repair-gives-new-server-taken-down-window](bug-repair-gives-new-server-taken-down-window.md): A new server served a taken-down window after a restore
 - [bug-repair-of-a-full-link](bug-repair-of-a-full-link.md): A window that needs 50 to 54 s of the link was not repaired in 60 s
 - [bug-repair-of-short-segments](bug-repair-of-short-segments.md): The repair of short segments from a distant source took over 60 s
@@ -376,6 +382,8 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-rollback-revives-raid](bug-rollback-revives-raid.md): A canceled raid returned with an old copy of etcd
 - [bug-rolling-restart-concentrates-streams](bug-rolling-restart-concentrates-streams.md): A rolling restart concentrates streams on one server (open)
 - [bug-rolling-restart-forgets-servers](bug-rolling-restart-forgets-servers.md): A rolling restart continued after a bad batch
+- [bug-run-with-variants-stays-live-with-a-slow-etcd](bug-run-with-variants-stays-live-with-a-slow-etcd.md): A finished ffmpeg run with variants stayed live while etcd was slow or down
+- [bug-running-broadcast-refused-as-a-start](bug-running-broadcast-refused-as-a-start.md): An overloaded server refused running broadcasts as starts
 - [bug-running-server-removed](bug-running-server-removed.md): `bitlark remove` removed a running server
 - [bug-saves-collapse](bug-saves-collapse.md): Saves never recovered from a partition of 10 s
 - [bug-second-ingress-shares-srt-port](bug-second-ingress-shares-srt-port.md): A second ingress shared an SRT port that was in use
@@ -384,6 +392,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
 - [bug-short-calls-lose-bodies](bug-short-calls-lose-bodies.md): A Go viewer with short calls got no segment
 - [bug-slow-etcd-started-no-broadcast](bug-slow-etcd-started-no-broadcast.md): No broadcast started if each call to etcd took over 3 s
+- [bug-slow-inbound-link](bug-slow-inbound-link.md): A server with a slow inbound link refused its viewers
 - [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
 - [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
 - [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
@@ -405,6 +414,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-takedown-poll-never-ends](bug-takedown-poll-never-ends.md): A distant server stayed `recovering` although all servers ran
 - [bug-target-duration-falls](bug-target-duration-falls.md): An HLS session's target duration can fall after a crash (partly open)
 - [bug-timeouts-far-from-etcd](bug-timeouts-far-from-etcd.md): Takedowns and joins of offline streams kept getting 503 far from etcd
+- [bug-timestamp-error-counts-as-reordering](bug-timestamp-error-counts-as-reordering.md): One early timestamp counted as a B-frame
 - [bug-timestamp-outlier-desynchronizes-tracks](bug-timestamp-outlier-desynchronizes-tracks.md): One timestamp that was too high desynchronized the tracks
 - [bug-token-holds-several-slots](bug-token-holds-several-slots.md): One token held several slots, and an expired one kept its rank
 - [bug-token-loses-rank-at-restore](bug-token-loses-rank-at-restore.md): Stock viewers that had waited for over 30 s lost their priority at a restore
@@ -433,6 +443,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-watch-page-stays-behind](bug-watch-page-stays-behind.md): The watch page stayed behind after a segment of 24 s or more
 - [bug-watch-page-waits-while-offline](bug-watch-page-waits-while-offline.md): The watch page stayed at "Buffering" if the browser reported offline
 - [bug-watch-page](bug-watch-page.md): The watch page and the dashboard
+- [bug-webhook-takeover-loop](bug-webhook-takeover-loop.md): Webhook senders kept taking over from each other
 - [bug-wiped-witness-closes-range](bug-wiped-witness-closes-range.md): A wiped witness that restarted once more closed an unresolved range
 - [bug-write-back-never-ends](bug-write-back-never-ends.md): After a restore, a server far from etcd's leader never started its ingest
 - [bug-wrong-offline-statuses](bug-wrong-offline-statuses.md): `no-capacity` for an unknown stream, and 404 for a taken-down one
