@@ -164,6 +164,9 @@ func (r *hedgedRequest) getAttemptLimit() int {
 
 // getHedgeTimeout doubles each time that all hedges have been replaced.
 func (r *hedgedRequest) getHedgeTimeout() time.Duration {
+	if r.isRouteLossy && r.isPart && r.refusalCount == 0 { // lossyAttemptLimit bounds the load, and the backlog the time.
+		return firstHedgeTimeout
+	}
 	return max(firstHedgeTimeout<<(r.timeoutCount/(r.getAttemptLimit()-1)), r.hedgeDelay)
 }
 
@@ -186,6 +189,9 @@ func (r *hedgedRequest) reviewAttempts() (advancedAt time.Time) {
 		r.isRouteLossy = r.isRouteLossy || r.isPart
 		r.abortAttempt(hedge)
 		r.recordFailure(hedge.nodeIndex, fmt.Errorf("%s: %w", r.baseURLs[hedge.nodeIndex], ErrStalled))
+		if r.isPart && r.refusalCount == 0 { // The hedge delay already spaces the attempts.
+			r.backoffEnd = time.Time{}
+		}
 	}
 	return advancedAt
 }
@@ -268,9 +274,10 @@ func (r *hedgedRequest) getRetryHedgeDelay() time.Duration {
 	return min(r.hedgeDelay, slowUploadHedgeDelay)
 }
 
-// isFinalAttemptLate reports whether the attempt with the final response was itself slow enough for a hedge.
+// isFinalAttemptLate reports whether the attempt with the final response was itself slow enough for a hedge. A part's wait
+// for its predecessor does not count.
 func (r *hedgedRequest) isFinalAttemptLate() bool {
-	return time.Since(r.final.getActivityTime()) > maxUploadHedgeDelay
+	return time.Since(timing.GetLater(r.final.getActivityTime(), r.startedAt)) > maxUploadHedgeDelay
 }
 
 // recordFailure schedules the next attempt. A refusal has cost the cluster a whole upload, so

@@ -6,9 +6,9 @@ const (
 	// lossMemory is how long a lost request counts.
 	lossMemory = 30 * time.Second
 	// On a lossy route, a request has up to lossyAttemptLimit attempts in flight, and lossyWaitingAttemptLimit while it
-	// waits for an earlier part.
+	// waits for an earlier part. If half of all requests hang, three would let saves of 300 ms only just keep up with parts of 400 ms.
 	lossyAttemptLimit        = 8
-	lossyWaitingAttemptLimit = 3
+	lossyWaitingAttemptLimit = 4
 )
 
 // routeLosses detects a route on which requests hang independently of each other, as behind a proxy that keeps choosing a
