@@ -55,7 +55,7 @@ func (r *Recorder) updateFirstNumber(listing client.WindowListing) {
 	if r.clip != nil {
 		r.firstNumber = max(r.firstNumber, r.clip.findFirstNumber(listing))
 	} else if r.firstNumber == 0 && len(r.index.recordings) == 0 && len(listing.Segments) > 0 {
-		if r.firstNumber = 1; listing.IsComplete {
+		if r.firstNumber = 1; listing.IsComplete && r.tail.isIdle() {
 			r.firstNumber = listing.Segments[0].Number
 		}
 	}

@@ -59,10 +59,15 @@ type Recorder struct {
 }
 
 // RecordStream records the window and all later segments until ctx ends. It fails at once if it cannot read the archive at its start.
-// Otherwise it returns nil only if the archive has each segment that was saved from the start of its first window to the end of ctx.
+// Otherwise it returns nil only with evidence that the archive has each segment that was saved up to the end of ctx. That covers
+// the recordings that its index names and the time since their last entry, or in a new archive the time from its first window.
 func (r *Recorder) RecordStream(ctx context.Context) error {
 	if err := r.readArchive(ctx); err != nil {
 		return err
+	}
+	r.addStoredGaps()
+	if len(r.index.recordings) == 0 {
+		r.tail.idleAt = time.Now() // A new archive needs nothing that has expired by now.
 	}
 	r.Logger.Info("recording", "playlist", path.Join(r.Root, playlistName), "after_segment", getNumber(r.index.getLastEntry()))
 	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -125,6 +130,17 @@ func (r *Recorder) pollWindow(ctx context.Context) (client.WindowListing, error)
 	return listing, fetchErr
 }
 
+// addStoredGaps adds the markers of earlier processes, which may have crashed without reporting them.
+func (r *Recorder) addStoredGaps() {
+	for _, stored := range r.index.recordings {
+		for _, entry := range stored.entries {
+			if entry.Gap != "" {
+				r.gaps[getNumber(entry)] = entry.Gap
+			}
+		}
+	}
+}
+
 // checkGaps returns an error that names the gaps.
 func (r *Recorder) checkGaps() error {
 	if len(r.gaps) == 0 {
@@ -139,5 +155,10 @@ func (r *Recorder) checkGaps() error {
 
 // hasNewestSegment reports whether no segment can have expired after the last entry. The archive has all segments of listing.
 func (r *Recorder) hasNewestSegment(listing client.WindowListing) bool {
-	return len(listing.Segments) > 0 || r.tail.newestNumber == 0 || r.tail.isIdle()
+	if len(listing.Segments) == 0 {
+		hasOnlyFailedFetches := r.tail.newestNumber == 0 && r.firstNumber != 0
+		return r.tail.isIdle() && !hasOnlyFailedFetches
+	}
+	// If listing has no content in Rendition, no entry has a marker for what has expired before it.
+	return r.getPreviousContent(listing.Segments[0]) < max(getNumber(r.index.getLastEntry())+1, r.firstNumber)
 }

@@ -211,7 +211,7 @@ func TestRecorderInsertsARepairedSegmentUnlessItHasExpired(t *testing.T) {
 			f.runRecorder(repairTime, "segments 5-5")
 			f.checkArchive("1-4 gap:5-5 6-20")
 			f.missingNumber = 0
-			f.runRecorder(time.Minute, "")
+			f.runRecorder(time.Minute, map[bool]string{true: "segments 5-5"}[strings.Contains(expected, "gap")])
 			f.checkArchive(expected)
 		})
 	}

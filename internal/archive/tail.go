@@ -19,7 +19,7 @@ type tailEvidence struct {
 	// newestNumber has ended each listing since firstSeenAt, unless that was empty.
 	newestNumber uint64
 	firstSeenAt  time.Time
-	// idleAt is the start of the latest poll that has shown that no segment follows newestNumber.
+	// idleAt is the start of the latest poll that has shown that no segment follows newestNumber, or that of a new archive.
 	idleAt time.Time
 }
 

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/media"
+)
+
+func TestRecorderFailsIfSegmentsMayHaveExpiredBeforeItsRestart(t *testing.T) {
+	runWithFixture(t, "empty window", func(f *fixture) {
+		f.scheduleBroadcast(0, 0, 1, 10, media.ContentTypeMPEGTS)
+		f.runRecorder(9*time.Second, "")
+		time.Sleep(10 * time.Minute)
+		f.runRecorder(time.Minute, "may lack its last segments")
+		f.checkArchive("1-4")
+	})
+	runWithFixture(t, "window without content", func(f *fixture) {
+		f.scheduleBroadcast(0, 0, 1, 400, media.ContentTypeMPEGTS)
+		for index := 10; index < len(f.schedule); index++ {
+			f.schedule[index].IsGap = true
+		}
+		f.runRecorder(9*time.Second, "")
+		time.Sleep(315 * time.Second)
+		f.runRecorder(time.Second, "may lack its last segments")
+	})
+}
+
+func TestRecorderOfANewArchiveFailsOnlyIfSegmentsMayHaveExpired(t *testing.T) {
+	runWithFixture(t, "no broadcast", func(f *fixture) { f.runRecorder(time.Hour, "") })
+	runWithFixture(t, "late broadcast", func(f *fixture) {
+		f.scheduleBroadcast(20*time.Minute, 0, 101, 110, media.ContentTypeMPEGTS)
+		f.runRecorder(time.Hour, "")
+		f.checkArchive("101-110")
+	})
+	runWithFixture(t, "pause across a broadcast", func(f *fixture) {
+		f.scheduleBroadcast(time.Minute, 0, 1, 10, media.ContentTypeMPEGTS)
+		f.scheduleChange(10*time.Second, func() { time.Sleep(10 * time.Minute) })
+		f.runRecorder(time.Hour, "may lack its last segments")
+	})
+	runWithFixture(t, "pause across a start", func(f *fixture) {
+		f.scheduleBroadcast(time.Minute, 0, 1, 400, media.ContentTypeMPEGTS)
+		f.scheduleChange(10*time.Second, func() { time.Sleep(371 * time.Second) })
+		f.runRecorder(time.Hour, "segments 1-10")
+		f.checkArchive("gap:1-10 11-400")
+	})
+	runWithFixture(t, "failed fetches", func(f *fixture) {
+		f.scheduleBroadcast(-4*time.Minute, 0, 1, 1, media.ContentTypeMPEGTS)
+		f.unavailableNumber = 1
+		f.runRecorder(time.Hour, "may lack its last segments")
+	})
+}

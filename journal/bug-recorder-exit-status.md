@@ -1,0 +1,21 @@
+# A recorder exited with 0 although segments had expired unrecorded
+
+**Found by** an independent, model-run test of the recorder. **Fixed.**
+
+**How it showed.** A recorder was killed after segment 4 of 10, and restarted once the window had expired. It exited with 0. So did one that had seen only an empty window, and was then paused across the start of a broadcast.
+
+**Cause.** A process that had never listed a segment took that for proof that none was missing. It also ignored the gap markers of earlier processes.
+
+**Fix.** Status 0 needs evidence for the whole time since the archive's last entry, or since the start of the process in a new archive. Evidence is a listing that continues the last entry, or polls that were never a window apart.
+The markers in the recordings that the index names count too.
+
+| Option | Why not |
+|---|---|
+| Promise only the time since the process's first window | The status would not say whether the archive is whole |
+| Store that the last entry ended its broadcast | A whole later broadcast can expire while no recorder runs |
+| Store the time of the latest empty poll | A 404 has no time of the cluster, and the clocks of two recorders can differ |
+
+**Cost.** A recorder that restarts on a stream without a window exits with an error, even if nothing was broadcast, because nothing shows that. A marker fails each later run until its recording leaves the index.
+That includes the marker of numbers without content in the rendition, once they have left the window.
+
+**Tests.** `TestRecorderFailsIfSegmentsMayHaveExpiredBeforeItsRestart` and `TestRecorderOfANewArchiveFailsOnlyIfSegmentsMayHaveExpired`.
