@@ -14,6 +14,10 @@
 # Times are in ms unless they end in s. join, bg (background joins), resume, lag and later are p50/p99[/p99.9].
 # surge is the background's p99 during/outside the raid, e2v the p99 from the encoder to a viewer, and ack that of an upload.
 # viol is unexcused+excused violations, cpu a server's cores, and stolen the mean cores that the hypervisor took from the machine.
+#
+# The group costs runs five workloads. Each prints its operations a second, the cores of all processes of each role,
+# and the TCP packets a second of its namespace, which include the clients' and all acknowledgements. cost-summary then derives the cost of
+# one operation (scripts/summarize-costs.jq). LOAD_LAB names another bitlark-lab for its clients, and COST_SECONDS is its measured period.
 set -uo pipefail
 : "${2:?usage: $0 CHECKOUT STEP...}"
 own_checkout=$(realpath "$(dirname "$0")/..")
@@ -21,7 +25,7 @@ binaries=$(realpath -e "$1/bin") || exit 2
 readonly own_checkout binaries own_lab=$own_checkout/bin/bitlark-lab seed=${SEED:-1}
 output_directory=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
 readonly output_directory timeout_seconds=${TIMEOUT_SECONDS:-180}
-readonly raid_scale=${RAID_SCALE:-0.02} raid_warm_up=${RAID_WARM_UP:-25s}
+readonly raid_scale=${RAID_SCALE:-0.02} raid_warm_up=${RAID_WARM_UP:-25s} cost_seconds=${COST_SECONDS:-40}
 mkdir -p "$output_directory" || exit 2
 
 expand_group() {
@@ -31,6 +35,7 @@ expand_group() {
   real-tcp) echo tcp-joins:0.1@0-3+tcp-joins:1@4-7+peer-raid:0@8-19+peer-raid:1@20-31 ;;
   peer) echo haproxy:1@0-11+haproxy-bbr:0@12-23 ;;
   server) echo mix,tls-cadence,tls-reference-link@0-15 ;;
+  costs) echo cost:idle@0-3+cost:delivery@4-11+cost:save@12-16+cost:replica@17-23+cost:mix@24-31 cost-summary ;;
   *) echo "$1" ;;
   esac
 }
@@ -58,6 +63,8 @@ run_benchmark() {
   mix) run_node_benchmark mix --server-core-count 6 --duration 10s ;;
   tls-cadence) run_node_benchmark "$name" --server-core-count 5 --server "nginx=${NGINX:-nginx}" ;;
   tls-reference-link) run_on_reference_link ;;
+  cost) run_cost_workload "$variant" ;;
+  cost-summary) summarize_costs ;;
   *) echo "unknown benchmark" >"$prefix.log" && return 1 ;;
   esac
 }
@@ -128,6 +135,47 @@ print_report() {
       (.violation_counts // {} | to_entries[] | select(.value > 0) | "\(.key):\(.value)"),
       if .valid then "valid" else "INVALID(\(.invalid_reasons | map(sub("the load generator was behind its schedule by"; "lag")[:36]) | join(";")))" end
     ] | join(" ")' "$prefix.json"
+}
+
+# run_cost_workload gives each server the full-size rate of the operation $1: 2,500 viewers, 50 streams or about 300 replicas.
+run_cost_workload() {
+  local fleet='regions: 8, servers: 8' background
+  case $1 in
+  idle) background='streams: 1, viewers: 0, zipf_exponent: 1.1' ;;
+  delivery) background='streams: 16, viewers: 20000, zipf_exponent: 1.1' ;;
+  save) background='streams: 400, viewers: 0, zipf_exponent: 1.1' ;;
+  replica) background='streams: 400, viewers: 4800, zipf_exponent: 0.01' ;;
+  mix)
+    fleet='regions: 3, servers: 6'
+    background='streams: 300, viewers: 15000, zipf_exponent: 1.1, mean_watch_time: 600s, mean_broadcast_time: 7200s'
+    ;;
+  *) echo "unknown variant $1" >"$prefix.log" && return 1 ;;
+  esac
+  cat >"$prefix.yaml" <<EOF
+name: $1
+duration: ${cost_seconds}s
+fleet: {$fleet, server_capacity_mbps: 25000}
+background: {$background, home_region_share: 0.25}
+EOF
+  rm -f "$output_directory/costs-$1.json"
+  run_isolated "${LOAD_LAB:-$binaries/bitlark-lab}" run "$prefix.yaml" --node-executable "$binaries/bitlark-lab" --seed "$seed" \
+    --segment-bytes 300 --coalesce-responses --warm-up 30s --report "$prefix.json"
+  [[ -s $prefix.json ]] && jq '
+    def compute_mean(values): [values] | add / length;
+    def sum_cores($role): .details.run.usage_by_role[$role] | .process_count * .mean_cores;
+    ((.upload_acknowledgement_ms.count // 0) / (.series | length)) as $saves | {
+      deliveries: compute_mean(.series[].delivery_count), saves: $saves,
+      # Each save sends one segment of 1.5 MB to the backup, and the other bytes between servers fill replicas.
+      copies: ([compute_mean(.series[].copy_bytes) / 1.5e6 - $saves, 0] | max),
+      servers: sum_cores("server"), control: (sum_cores("directory") + sum_cores("metadata")), load: sum_cores("worker"),
+      packets: compute_mean(.details.run.hosts[0].seconds[].sent_tcp_packets), viol: .violation_count, valid
+    }' "$prefix.json" >"$output_directory/costs-$1.json" &&
+    jq -r 'to_entries | map("\(.key)=\(.value | (numbers | if . < 10 then . * 1000 | round / 1000 else round end) // .)") | join(" ")' \
+      "$output_directory/costs-$1.json"
+}
+
+summarize_costs() {
+  jq -rsf "$own_checkout/scripts/summarize-costs.jq" "$output_directory"/costs-{idle,delivery,save,replica,mix}.json 2>"$prefix.log"
 }
 
 run_server_loss() {
