@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,6 +84,8 @@ func TestQueuesOfStalledPeersShareALimit(t *testing.T) {
 }
 
 func TestBurstsOfHTTPRequestsReuseTheirConnections(t *testing.T) {
+	// Each dial starts timers that are already due, and with the race detector Go crashes if two threads of one bubble do that at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		fabric := newFabric()
 		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) })}
