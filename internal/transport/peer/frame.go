@@ -16,8 +16,9 @@ const (
 	framePrefixBytes = 9
 	frameMessage     = 0
 	frameHeartbeat   = 1
-	// frameSurplusHeartbeat also permits the receiver to end the idle session.
-	frameSurplusHeartbeat = 2
+	// A heartbeat with flagSurplus permits the receiver to end the idle session, and one with flagProbe needs an answer at once.
+	flagSurplus = 2
+	flagProbe   = 4
 )
 
 // frame is encoded as its kind, two 32-bit lengths, the header and the payload.
@@ -39,8 +40,8 @@ func writeFrame(writer *bufio.Writer, message frame) error {
 	return err
 }
 
-func readFrame(reader io.Reader) (frame, error) {
-	var prefix [framePrefixBytes]byte
+// readFrame overwrites prefix, which would otherwise be allocated for each frame.
+func readFrame(reader io.Reader, prefix *[framePrefixBytes]byte) (frame, error) {
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return frame{}, err
 	}

@@ -26,7 +26,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, paddingMiB int) {
 		input = append(input, bytes.Repeat([]byte("padding."), min(max(paddingMiB, 0), 5)<<17)...)
 		reader := &bufferSizeReader{Reader: bytes.NewReader(input)}
-		message, err := readFrame(reader)
+		message, err := readFrame(reader, new([framePrefixBytes]byte))
 		if limit := max(initialBodyBytes, 4*len(input)); reader.maxBytes > limit {
 			t.Fatalf("a buffer has %d bytes for an input of %d, expected at most %d", reader.maxBytes, len(input), limit)
 		}

@@ -22,24 +22,24 @@ type RetentionHandler interface {
 	NeedsSession(peer cluster.NodeID) bool
 }
 
-// checkIdleness returns the kind of the next heartbeat, or an error if the session must end. Only the writer calls it.
-func (s *session) checkIdleness() (heartbeatKind byte, err error) {
-	idleDuration := time.Since(s.createdAt) - time.Duration(s.lastMessageAt.Load())
+// checkIdleness returns an error if the session must end. It requires monitor.mu.
+func (s *session) checkIdleness(now instant) (isSurplus bool, err error) {
+	idleDuration := now - instant(s.lastMessageAt.Load())
 	if idleDuration > idleTimeout {
-		return 0, errors.New("session is idle")
+		return false, errors.New("session is idle")
 	}
 	handler, isLimited := s.messenger.handler.(RetentionHandler)
 	if !isLimited || idleDuration < minIdleDuration || handler.NeedsSession(s.peer) {
 		s.releaseIdleSlot()
-		return frameHeartbeat, nil
+		return false, nil
 	}
 	if s.hasIdleSlot = s.hasIdleSlot || s.messenger.idleSlots.TryAcquire(1); s.hasIdleSlot {
-		return frameHeartbeat, nil
+		return false, nil
 	}
 	if s.isSurplusForPeer.Load() {
-		return 0, errors.New("session is surplus")
+		return false, errors.New("session is surplus")
 	}
-	return frameSurplusHeartbeat, nil
+	return true, nil
 }
 
 func (s *session) releaseIdleSlot() {

@@ -101,7 +101,7 @@ func (m *Messenger) DisconnectPeer(peer cluster.NodeID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if current := m.sessions[peer]; current != nil {
-		current.cancel()
+		current.cancel(nil)
 	}
 }
 
@@ -148,7 +148,7 @@ func (m *Messenger) startSession(peer cluster.NodeID, accepted *Conn) *session {
 	}
 	previous := m.sessions[peer]
 	if previous != nil {
-		previous.cancel()
+		previous.cancel(nil)
 	}
 	current := newSession(m, peer, accepted)
 	m.sessions[peer] = current

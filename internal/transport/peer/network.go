@@ -52,6 +52,7 @@ type Network struct {
 	handshakeKeys [][]byte
 	rejectionLog  rate.Sometimes
 	traffic       trafficTable
+	monitor       *monitor
 	unsentBytes   atomic.Int64 // The sum of all sessions.
 
 	mu        sync.Mutex // Guards the fields below.
@@ -64,6 +65,7 @@ func NewNetwork(options Options) *Network {
 		options:       options,
 		handshakeKeys: options.Secrets.DeriveKeys("peer handshake"),
 		rejectionLog:  rate.Sometimes{Interval: 10 * time.Second},
+		monitor:       newMonitor(),
 		listeners:     make(map[string]*protocolListener),
 	}
 }
@@ -117,10 +119,11 @@ func (n *Network) getListener(protocol string) *protocolListener {
 	return n.listeners[protocol]
 }
 
-// Run accepts connections until ctx ends.
+// Run accepts connections, and checks the sessions of all Messengers, until ctx ends.
 func (n *Network) Run(ctx context.Context) error {
-	var handshakes sync.WaitGroup
-	defer handshakes.Wait()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { n.monitor.runChecks(ctx) })
 	context.AfterFunc(ctx, func() { n.options.Listener.Close() })
 	var aborts []context.CancelFunc // Oldest first.
 	for {
@@ -131,7 +134,7 @@ func (n *Network) Run(ctx context.Context) error {
 				aborts[0]()
 				aborts = aborts[1:]
 			}
-			handshakes.Go(func() {
+			goroutines.Go(func() {
 				defer abort()
 				n.acceptConnection(ctx, connection)
 			})

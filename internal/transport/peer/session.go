@@ -3,7 +3,6 @@ package peer
 import (
 	"bufio"
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -12,14 +11,9 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/notify"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 const (
-	heartbeatInterval = 4 * time.Second
-	// silenceTimeout ends a session whose peer has sent nothing, or accepted nothing. It replaces
-	// TCP's retransmission backoff, which would delay recovery after a long partition.
-	silenceTimeout  = 15 * time.Second
 	maxQueuedFrames = 1 << 16
 	maxQueuedBytes  = MaxMessageBytes
 	// While the sessions of a process together have maxNetworkQueuedBytes unsent, each may have maxCongestedQueuedBytes and one message.
@@ -29,7 +23,12 @@ const (
 	// Each maxWriteBytes of a message have their own silenceTimeout.
 	maxWriteBytes    = 1 << 20
 	progressInterval = 500 * time.Millisecond
+	// maxReusedFrames bounds the capacity of a queue that is kept after a burst.
+	maxReusedFrames = 16
 )
+
+// writers has *bufio.Writer values. A session holds one only while it writes, so all sessions share a few warm buffers.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
 
 // session is the send queue and the connections of one peer. It writes to one connection, and
 // also reads a second one if both nodes dialed at the same time.
@@ -39,17 +38,19 @@ type session struct {
 	accepted  *Conn // Nil if this node dials.
 	createdAt time.Time
 	ctx       context.Context
-	cancel    context.CancelFunc
+	cancel    context.CancelCauseFunc
 	done      chan struct{} // Closed after HandleDisconnect.
 	queued    chan struct{} // Signals the writer.
 	attached  chan *Conn    // Holds the peer's simultaneous dial.
-	// lastReadAt and lastMessageAt are durations since createdAt.
-	lastReadAt    atomic.Int64
-	lastMessageAt atomic.Int64
-	hasReceived   atomic.Bool
-	// isSurplusForPeer is true if the last frame read is a frameSurplusHeartbeat.
-	isSurplusForPeer atomic.Bool
-	hasIdleSlot      bool // Of Messenger.idleSlots. Only the writer uses it.
+	// These are values of type instant. unansweredSince and writingSince are 0 while nothing is pending.
+	lastReadAt, lastWriteAt, lastMessageAt atomic.Int64
+	unansweredSince, writingSince          atomic.Int64
+	// owesAnswer is true if bytes of a message have arrived since the last write.
+	owesAnswer  atomic.Bool
+	hasReceived atomic.Bool
+	// isSurplus is what the heartbeats say, and isSurplusForPeer what the last frame read has said.
+	isSurplus, isSurplusForPeer atomic.Bool
+	hasIdleSlot                 bool // Of Messenger.idleSlots. It requires monitor.mu.
 
 	mu    sync.Mutex // Guards the fields below.
 	queue []frame
@@ -60,7 +61,7 @@ type session struct {
 }
 
 func newSession(messenger *Messenger, peer cluster.NodeID, accepted *Conn) *session {
-	ctx, cancel := context.WithCancel(messenger.lifetime)
+	ctx, cancel := context.WithCancelCause(messenger.lifetime)
 	return &session{
 		messenger:    messenger,
 		peer:         peer,
@@ -91,11 +92,14 @@ func (s *session) enqueueFrame(message frame) bool {
 	return true
 }
 
-func (s *session) takeQueue() []frame {
+// takeQueue continues the queue in the array of written, its previous result.
+func (s *session) takeQueue(written []frame) []frame {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	queue := s.queue
-	s.queue = nil
+	if s.queue = written[:0]; cap(written) > maxReusedFrames {
+		s.queue = nil
+	}
 	return queue
 }
 
@@ -141,13 +145,16 @@ func (s *session) runSession() {
 	}
 	connection, err := s.openConnection()
 	if err == nil {
+		s.messenger.network.monitor.addSession(s)
 		readers.Go(func() { s.readFrames(connection) })
 		err = s.writeFrames(connection)
+		s.messenger.network.monitor.removeSession(s)
 	}
-	s.cancel()
+	s.cancel(err)
 	s.discardQueue()
 	readers.Wait()
-	s.messenger.network.options.Logger.Debug("peer session ended", "peer", s.peer, "protocol", s.messenger.protocol, "error", err)
+	s.messenger.network.options.Logger.Debug("peer session ended", "peer", s.peer, "protocol", s.messenger.protocol,
+		"error", context.Cause(s.ctx))
 	s.messenger.handler.HandleDisconnect(s.peer)
 	if s.accepted == nil {
 		s.waitForRedial(startedAt)
@@ -162,92 +169,97 @@ func (s *session) openConnection() (net.Conn, error) {
 }
 
 func (s *session) readAttachedConnection() {
+	if connection := s.waitForAttachedConnection(); connection != nil {
+		s.readFrames(connection)
+	}
+}
+
+// waitForAttachedConnection returns nil once no connection can be attached.
+func (s *session) waitForAttachedConnection() *Conn {
 	select {
 	case connection := <-s.attached:
-		s.readFrames(connection)
+		return connection
 	case <-s.ctx.Done():
-		s.mu.Lock()
-		s.allowsAttach = false
-		s.mu.Unlock()
-		if len(s.attached) > 0 {
-			(<-s.attached).Close()
-		}
+	case <-time.After(handshakeTimeout):
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.allowsAttach = false; len(s.attached) > 0 {
+		return <-s.attached
+	}
+	return nil
 }
 
 // readFrames closes connection when the session ends, and ends the session when connection fails.
 func (s *session) readFrames(connection net.Conn) {
-	defer s.cancel()
 	context.AfterFunc(s.ctx, func() { connection.Close() })
 	activity := &activityReader{connection: connection, session: s}
 	reader := bufio.NewReaderSize(activity, bufferBytes)
+	var prefix [framePrefixBytes]byte
 	for {
 		activity.isInsideFrame = false
-		message, err := readFrame(reader)
+		message, err := readFrame(reader, &prefix)
 		if err != nil || s.ctx.Err() != nil {
+			s.cancel(err)
 			return
 		}
 		s.hasReceived.Store(true)
-		s.isSurplusForPeer.Store(message.kind == frameSurplusHeartbeat)
+		s.isSurplusForPeer.Store(message.kind&flagSurplus != 0)
+		if message.kind&flagProbe != 0 {
+			s.sendHeartbeat(false)
+		}
 		if message.kind == frameMessage {
-			s.recordTime(&s.lastMessageAt)
+			s.owesAnswer.Store(true)
+			s.lastMessageAt.Store(s.lastReadAt.Load())
 			s.messenger.handler.HandleMessage(s.peer, message.header, message.payload)
 		}
 	}
 }
 
+// writeFrames waits on one channel and uses no timer, because a select with a timer costs as much as the rest of a message.
 func (s *session) writeFrames(connection net.Conn) error {
-	writer := bufio.NewWriterSize(activityWriter{connection}, bufferBytes)
-	timer := time.NewTimer(getHeartbeatDelay())
-	defer timer.Stop()
-	defer s.releaseIdleSlot()
-	var lastWriteAt time.Time
+	defer context.AfterFunc(s.ctx, func() { notify.SendSignal(s.queued) })()
+	activity := &activityWriter{connection, s}
+	var frames []frame
 	for {
-		var frames []frame
-		select {
-		case <-s.ctx.Done():
+		if <-s.queued; s.ctx.Err() != nil {
 			return s.ctx.Err()
-		case <-s.queued:
-			frames = s.takeQueue()
-			s.recordTime(&s.lastMessageAt)
-		case <-timer.C:
-			timer.Reset(getHeartbeatDelay())
-			if time.Since(s.createdAt)-time.Duration(s.lastReadAt.Load()) > silenceTimeout {
-				return errors.New("peer is silent")
-			}
-			heartbeatKind, err := s.checkIdleness()
-			if err != nil {
+		}
+		if frames = s.takeQueue(frames); len(frames) > 0 {
+			if err := s.writeBatch(activity, frames); err != nil {
 				return err
 			}
-			if time.Since(lastWriteAt) > heartbeatInterval/2 {
-				frames = []frame{{kind: heartbeatKind}}
-			}
-		}
-		for index, message := range frames {
-			lastWriteAt = time.Now()
-			if handler, isObserved := s.messenger.handler.(WriteHandler); isObserved && len(message.payload) > 0 {
-				handler.HandleWrite(s.peer, len(message.payload))
-			}
-			if err := writeFrame(writer, message); err != nil {
-				return err
-			}
-			s.releaseFrame(&frames[index])
-		}
-		if err := writer.Flush(); err != nil {
-			return err
 		}
 	}
 }
 
-// getHeartbeatDelay returns at most heartbeatInterval. All sessions of a process share a few instants, and so their wake-ups.
-func getHeartbeatDelay() time.Duration {
-	const step = heartbeatInterval / 8
-	return heartbeatInterval - step + timing.GetTimeUntilTick(step)
+func (s *session) writeBatch(activity *activityWriter, frames []frame) error {
+	writer := writers.Get().(*bufio.Writer)
+	writer.Reset(activity)
+	defer writers.Put(writer)
+	defer writer.Reset(nil)
+	now := s.getTime()
+	s.lastWriteAt.Store(now)
+	s.owesAnswer.Store(false)
+	for index, message := range frames {
+		if message.kind == frameMessage {
+			s.lastMessageAt.Store(now)
+		}
+		if message.kind == frameMessage || message.kind&flagProbe != 0 {
+			s.unansweredSince.CompareAndSwap(0, max(now, s.lastReadAt.Load()))
+		}
+		if handler, isObserved := s.messenger.handler.(WriteHandler); isObserved && len(message.payload) > 0 {
+			handler.HandleWrite(s.peer, len(message.payload))
+		}
+		if err := writeFrame(writer, message); err != nil {
+			return err
+		}
+		s.releaseFrame(&frames[index])
+	}
+	return writer.Flush()
 }
 
-func (s *session) recordTime(timestamp *atomic.Int64) {
-	timestamp.Store(int64(time.Since(s.createdAt)))
-}
+func (s *session) getTime() int64 { return int64(s.messenger.network.monitor.getTime()) }
 
 // activityReader records each read, so a large message on a slow link does not count as silence.
 type activityReader struct {
@@ -260,7 +272,11 @@ type activityReader struct {
 
 func (r *activityReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.connection.Read(buffer)
-	r.session.recordTime(&r.session.lastReadAt)
+	r.session.lastReadAt.Store(r.session.getTime())
+	r.session.unansweredSince.Store(0)
+	if r.isInsideFrame {
+		r.session.owesAnswer.Store(true)
+	}
 	if handler, isObserved := r.session.messenger.handler.(ProgressHandler); isObserved && r.isInsideFrame && err == nil && time.Since(r.progressAt) >= progressInterval {
 		r.progressAt = time.Now()
 		handler.HandleProgress(r.session.peer)
@@ -269,14 +285,16 @@ func (r *activityReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// activityWriter is the counterpart of activityReader: it renews the write deadline while the peer accepts bytes.
-type activityWriter struct{ connection net.Conn }
+// activityWriter is the counterpart of activityReader. The monitor ends a write that makes no progress, so it sets no deadline.
+type activityWriter struct {
+	connection net.Conn
+	session    *session
+}
 
-func (w activityWriter) Write(data []byte) (writtenCount int, err error) {
+func (w *activityWriter) Write(data []byte) (writtenCount int, err error) {
+	defer w.session.writingSince.Store(0)
 	for chunk := range slices.Chunk(data, maxWriteBytes) {
-		if err := w.connection.SetWriteDeadline(time.Now().Add(silenceTimeout)); err != nil {
-			return writtenCount, err
-		}
+		w.session.writingSince.Store(w.session.getTime())
 		byteCount, err := w.connection.Write(chunk)
 		if writtenCount += byteCount; err != nil {
 			return writtenCount, err
