@@ -123,7 +123,7 @@ func (s *simulation) buildReport(wallTime time.Duration) *report.Report {
 	run.Details = map[string]any{
 		breakdownKey: s.listBreakdowns(), "control_counts": control, "unserved_initial_viewer_count": unservedInitialCount,
 		"directories_per_region": s.options.DirectoryCount, "unmodeled_events": s.unmodeledEvents,
-		"backbone": s.computeBackboneFigures(),
+		"backbone": s.computeBackboneFigures(), "peers": s.computePeerFigures(),
 	}
 	return report.BuildReport(s.scenario, run, measurements, s.samples)
 }
