@@ -51,7 +51,8 @@
 //
 // Two servers use two connections for all of their streams, so a proof never waits behind segment bytes.
 // segmentProtocol carries segments and parts, and controlProtocol all other messages of replicapb/replica.proto.
-// Routine proofs wait up to batchDelay to share a message.
+// The routine proofs of a pair share a message (proofbatch.go). It leaves once it has one for every subscription, and otherwise
+// by maxStatusInterval and maxReplacedProofAge. An origin forwards one routine proof in each minProofSpacing.
 //
 // A subscription names the subscriber's newest segment. The source answers with a status and every retained segment
 // above that one, or with only the newest for a new replica. So a start takes one round trip on open connections, and a

@@ -83,7 +83,8 @@ type Hub struct {
 	silence       peerSilence
 	queueDelay    atomic.Int64 // The result of GetQueueDelay.
 
-	probeLimiter *rate.Limiter
+	probeLimiter   *rate.Limiter
+	flushDeadlines *deadlineTable[*link]
 
 	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
 	tasks       sync.WaitGroup
@@ -98,8 +99,9 @@ func New(options Options) *Hub {
 		options.IsSaturated = func() bool { return false }
 	}
 	h := &Hub{
-		options: options,
-		metrics: newMetrics(options.Metrics),
+		options:        options,
+		metrics:        newMetrics(options.Metrics),
+		flushDeadlines: newDeadlineTable[*link](),
 		clock: clock{
 			id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil)),
 		},
@@ -144,6 +146,7 @@ func (h *Hub) runTicks(ctx context.Context) {
 			}
 			r.handleTick(now)
 		})
+		h.flushProofBatches(now)
 		h.silence.recordTick(!newestProofAt.IsZero() && now.Sub(newestProofAt) > silenceTimeout)
 		h.updateQueueDelay(now)
 		h.warmGateways(now)

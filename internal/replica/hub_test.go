@@ -87,6 +87,7 @@ func TestProofsOfManyStreamsShareOneMessage(t *testing.T) {
 			c.hubs["owner"].PublishSegment(location, makeSegment(1, 0))
 			c.hubs["a"].HoldReplica(location, nil, time.Minute)
 		})
+		time.Sleep(proofInterval - 2*roundTrip)
 		sentBatches := c.hubs["owner"].metrics.sentBatches
 		previousCount, publishedAt := testutil.ToFloat64(sentBatches), time.Now()
 		publishProofs(func(cluster.StreamLocation) {})

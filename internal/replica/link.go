@@ -28,16 +28,20 @@ type link struct {
 	isWarm atomic.Bool
 	// isGateway is true once Hub.warmGateways has opened the connections.
 	isGateway atomic.Bool
+	// subscriptionCount is the number of replicas from which the peer copies.
+	subscriptionCount atomic.Int64
 	// Only Hub.warmGateways uses these.
 	keptAliveAt time.Time
 	warmUpBytes int
 
-	mu          sync.Mutex // Guards the fields below, and orders the batches.
-	anchor      clockAnchor
-	delaySample delaySample
-	controls    []*replicapb.Control
-	flushTimer  *time.Timer
-	sentAt      time.Time
+	mu                  sync.Mutex // Guards the fields below, and orders the batches.
+	anchor              clockAnchor
+	delaySample         delaySample
+	controls            []*replicapb.Control
+	proofs              proofBatch
+	flushTimer          *time.Timer
+	isFlushTimerRunning bool
+	sentAt              time.Time
 	// needsNewAnchor marks the next batch. anchorReplacedAt is when it was last set.
 	needsNewAnchor   bool
 	anchorReplacedAt time.Time
@@ -105,17 +109,24 @@ func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 func (l *link) sendControl(control *replicapb.Control, urgent bool) (startsMessage bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	startsMessage = len(l.controls) == 0
+	startsMessage = !l.isFlushTimerRunning
 	l.controls = append(l.controls, control)
-	switch {
-	case urgent || len(l.controls) >= maxBatchControls:
+	if urgent || len(l.controls) >= maxBatchControls {
 		l.flushControls()
-	case l.flushTimer == nil:
-		l.flushTimer = time.AfterFunc(batchDelay, l.handleFlushTimer)
-	case startsMessage:
-		l.flushTimer.Reset(batchDelay)
+	} else {
+		l.startFlushTimer()
 	}
 	return startsMessage
+}
+
+// startFlushTimer requires l.mu.
+func (l *link) startFlushTimer() {
+	if l.flushTimer == nil {
+		l.flushTimer = time.AfterFunc(batchDelay, l.flushPendingControls)
+	} else if !l.isFlushTimerRunning {
+		l.flushTimer.Reset(batchDelay)
+	}
+	l.isFlushTimerRunning = true
 }
 
 // sendClockReading renews the peer's anchor after a jump of this server's clock.
@@ -136,7 +147,7 @@ func (l *link) replacePeerAnchor(now time.Time) {
 	}
 }
 
-func (l *link) handleFlushTimer() {
+func (l *link) flushPendingControls() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.controls) > 0 {
@@ -156,6 +167,11 @@ func (l *link) flushControls() {
 		ReplacesAnchor:  l.needsNewAnchor,
 	}
 	l.controls, l.needsNewAnchor = nil, false
+	l.resetProofBatch()
+	if l.isFlushTimerRunning {
+		l.isFlushTimerRunning = false
+		l.flushTimer.Stop()
+	}
 	l.hub.metrics.sentBatches.Inc()
 	if !l.hub.controlMessenger.SendMessage(l.peer, batch, nil) {
 		l.handleOverflow()

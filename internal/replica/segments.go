@@ -29,10 +29,12 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 	r.forwardSegment(r.cache.segments[len(r.cache.segments)-1].Segment)
 	r.subscribers.forwardParts(r.cache.open)
 
-	proofChanged := false
+	proofChanged, wasOutdated := false, r.isProofOutdated(now)
 	r.cache.releasePendingProofs(added.Number, func(pending segment.Proof) { proofChanged = r.applyProof(pending, now) || proofChanged })
-	if proofChanged {
+	if proofChanged && (wasOutdated || !isRoutineSuccessor(r.subscribers.sentProof, r.cache.proof)) {
 		r.sendStatus(now, false, true)
+	} else if proofChanged {
+		r.forwardProof(now)
 	}
 	r.publishSnapshot(true)
 }
@@ -62,7 +64,7 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 		r.addPendingProof(proof, now)
 		return
 	}
-	wasOutdated := now.Sub(r.getProofTime()) > outdatedProofAge
+	wasOutdated := r.isProofOutdated(now)
 	if !r.applyProof(proof, now) {
 		return
 	}
@@ -71,7 +73,7 @@ func (r *Replica) addProof(proof segment.Proof, now time.Time) {
 		r.publishSnapshot(true)
 		return
 	}
-	r.sendStatus(now, false, false)
+	r.forwardProof(now)
 	if r.hasEnded() {
 		r.publishSnapshot(false)
 	} else {
@@ -100,6 +102,10 @@ func (r *Replica) applyProof(proof segment.Proof, now time.Time) bool {
 
 func (r *Replica) getProofTime() time.Time {
 	return r.hub.clock.convertToLocalTime(r.cache.proof.ValidAt)
+}
+
+func (r *Replica) isProofOutdated(now time.Time) bool {
+	return now.Sub(r.getProofTime()) > outdatedProofAge
 }
 
 // getNewestProofTime includes the proofs whose segments are still in transit.

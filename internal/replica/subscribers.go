@@ -83,15 +83,18 @@ func (r *Replica) sendNewSegment(target *subscriber, sent *segment.Segment) {
 
 // sendStatus sends the proof, and the route if withRoute is true, to every subscriber.
 func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
-	r.subscribers.statusSentAt = now
+	r.subscribers.statusSentAt, r.subscribers.sentProof = now, r.cache.proof
 	for _, target := range r.subscribers.byID {
 		r.sendStatusTo(target, withRoute, urgent)
 	}
 }
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
-	control := &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
-	target.link.sendControl(control, urgent)
+	target.link.sendControl(r.encodeStatusControl(target.link, withRoute), urgent)
+}
+
+func (r *Replica) encodeStatusControl(to *link, withRoute bool) *replicapb.Control {
+	return &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Status{Status: r.encodeStatus(to, withRoute)}}
 }
 
 // sendHeartbeat tells the subscribers that this replica is running although it has no new proof.

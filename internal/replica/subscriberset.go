@@ -19,6 +19,8 @@ type subscriber struct {
 	needsPredecessors bool
 	prefetchedNumbers []uint64
 	prefetchedAt      time.Time
+	// nextBatchSequence is the first proofBatch.sequence without a proof for this subscriber. link.mu guards it.
+	nextBatchSequence uint64
 }
 
 // sendNewSegment reports whether the subscriber lacked sent. It omits the parts that the subscriber has.
@@ -60,7 +62,9 @@ type subscriberSet struct {
 	byID map[cluster.NodeID]*subscriber
 	// bitrateBps is that of one subscription, and copyBps that of all.
 	bitrateBps, copyBps int64
-	statusSentAt        time.Time
+	// All subscribers were last sent a status at statusSentAt, with sentProof.
+	statusSentAt time.Time
+	sentProof    segment.Proof
 }
 
 func (s *subscriberSet) getCount() int { return len(s.byID) }
@@ -68,14 +72,19 @@ func (s *subscriberSet) getCount() int { return len(s.byID) }
 // addSubscriber replaces an earlier subscription of the server id.
 func (s *subscriberSet) addSubscriber(id cluster.NodeID, afterNumber uint64, parts partPosition, now time.Time) *subscriber {
 	added := &subscriber{link: s.hub.getLink(id), subscribedAt: now, newestNumber: afterNumber, parts: parts}
+	s.removeSubscriber(id)
 	s.byID[id] = added
+	added.link.subscriptionCount.Add(1)
 	s.updateCopyBps()
 	return added
 }
 
 func (s *subscriberSet) removeSubscriber(id cluster.NodeID) {
-	delete(s.byID, id)
-	s.updateCopyBps()
+	if removed := s.byID[id]; removed != nil {
+		removed.link.subscriptionCount.Add(-1)
+		delete(s.byID, id)
+		s.updateCopyBps()
+	}
 }
 
 // rejectSubscriber makes the server id choose another source.

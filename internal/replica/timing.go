@@ -15,8 +15,14 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// pauseThreshold is the interval between two ticks that indicates a pause of this process.
 	pauseThreshold = 500 * time.Millisecond
-	// batchDelay collects the routine proofs of several streams into one message.
+	// batchDelay collects the controls of several streams into one message.
 	batchDelay = 10 * time.Millisecond
+	// minProofSpacing is the least time between the routine proofs that an origin forwards. Half a tick is for the jitter of pings.
+	minProofSpacing = timeouts.ProofInterval - tickInterval/2
+	// A routine proof waits for those of other streams, at most until the previous status is maxStatusInterval old, as for a
+	// heartbeat, or its proof maxReplacedProofAge. So the waits of a whole chain add up to less than timeouts.PathAllowance.
+	maxStatusInterval   = heartbeatInterval + tickInterval
+	maxReplacedProofAge = timeouts.ProofInterval + timeouts.PathAllowance
 	// anchorInterval is how often a server that only receives sends its clock reading.
 	anchorInterval = 2 * time.Second
 	// warmUpInterval spaces the warm-ups of one server.
@@ -41,7 +47,7 @@ const (
 	// outdatedProofAge is the age from which a reader may be waiting for the next proof.
 	outdatedProofAge = 2 * time.Second
 	// reportedCurrentAge is the proof age up to which a report says Current. A healthy replica on
-	// the most distant path stays below 1.1 s.
+	// the most distant path stays below 1.3 s.
 	reportedCurrentAge = 1500 * time.Millisecond
 )
 

@@ -14,6 +14,8 @@ func TestTimingsKeepTheirInequalities(t *testing.T) {
 		"a pause is detected before a source is probed":               {Shorter: pauseThreshold, Longer: probedSilence},
 		"a source with fresh proofs sends no heartbeat":               {Shorter: timeouts.ProofInterval + batchDelay, Longer: heartbeatInterval},
 		"a heartbeat precedes the first probe":                        {Shorter: heartbeatInterval + tickInterval + batchDelay, Longer: probedSilence},
+		"a batched proof precedes the first probe":                    {Shorter: maxStatusInterval + batchDelay, Longer: probedSilence},
+		"a batched proof keeps a replica current":                     {Shorter: maxReplacedProofAge + timeouts.PathAllowance, Longer: min(minProbeAge, reportedCurrentAge)},
 		"a source misses two heartbeats before it is replaced":        {Shorter: 2 * heartbeatInterval, Longer: silenceTimeout},
 		"a probe is answered before the source is replaced":           {Shorter: probedSilence + timeouts.PathAllowance, Longer: silenceTimeout},
 		"a healthy replica is not probed for its proof's age":         {Shorter: timeouts.ProofInterval + 2*timeouts.PathAllowance, Longer: minProbeAge},
