@@ -53,6 +53,14 @@ func (c *segmentCache) expireSegments(now time.Time) bool {
 	return len(c.segments) < previousCount
 }
 
+// limitToNextExpiry returns the earlier of limit and the instant after which expireSegments removes a segment.
+func (c *segmentCache) limitToNextExpiry(limit time.Time) time.Time {
+	for _, retained := range c.segments[:max(len(c.segments)-1, 0)] {
+		limit = timing.GetEarlier(limit, retained.expiresAt)
+	}
+	return limit
+}
+
 // holdsLastSegment reports whether the newest segment is known to be the last of its broadcast.
 func (c *segmentCache) holdsLastSegment() bool {
 	return c.proof.Ended && c.proof.NewestNumber == c.getNewestNumber()

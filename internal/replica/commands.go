@@ -16,7 +16,7 @@ import (
 func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Segment) {
 	h.measureRendition(location, saved)
 	r, now := h.lockOrigin(location, saved.RenditionRef)
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	// After a step of the wall clock, the publisher backdates a save by that step. A proof without the segment bounds its age.
 	if provenAt := r.getProofTime(); r.cache.proof.NewestNumber < saved.Number &&
 		saved.SavedAt.Before(timing.GetEarlier(provenAt, h.GetStepTime())) {
@@ -32,7 +32,7 @@ func (h *Hub) PublishSegment(location cluster.StreamLocation, saved *segment.Seg
 // the role as PublishSegment. If the named segment was not published, it is read from the Window.
 func (h *Hub) PublishProof(location cluster.StreamLocation, proof segment.Proof) {
 	r, now := h.lockOrigin(location, proof.RenditionRef)
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	proof.ValidAt, proof.Epoch = h.clock.convertToHubTime(proof.ValidAt), location.Epoch
 	r.addProof(proof, now)
 	r.recordAnswer(h.clock.convertToLocalTime(proof.ValidAt), proof.NewestNumber)
@@ -48,7 +48,7 @@ func (h *Hub) WithdrawOrigin(stream string) {
 // that has a source keeps it.
 func (h *Hub) HoldReplica(location cluster.StreamLocation, sources []cluster.NodeID, duration time.Duration) {
 	r, now := h.lockReplica(location.GetReplicaKey()), time.Now()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	r.heldUntil = timing.GetLater(r.heldUntil, now.Add(duration))
 	r.applyDirectoryAnswer(location, sources, now)
 }
@@ -98,7 +98,7 @@ func (h *Hub) SetDraining(key cluster.ReplicaKey, draining bool) {
 // ListReplicas returns the state of every replica that is in use, without viewer counts. Only an
 // origin has Depth 0.
 func (h *Hub) ListReplicas() []placement.ReplicaReport {
-	var reports []placement.ReplicaReport
+	reports := make([]placement.ReplicaReport, 0, h.checkDeadlines.countKeys())
 	now := time.Now()
 	h.visitReplicas(func(r *Replica) {
 		if !r.isStarted() || !r.isOrigin && !r.isInUse(now) || r.isSuperseded() {

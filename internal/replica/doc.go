@@ -24,7 +24,9 @@
 //  4. A location never moves to an older epoch.
 //  5. A replica leaves a source whose chain includes this server, or is longer than maxDepth.
 //  6. A replica neither keeps nor accepts a segment that a known takedown covers.
-//  7. The lock order is Replica.mu, then link.mu or Hub.taskMu. No code holds the locks of two replicas.
+//  7. The lock order is Replica.mu, then link.mu or Hub.taskMu, then a table of the Hub. No code holds the locks of two replicas.
+//
+// A tick visits only the replicas whose deadline has passed (checkdeadline.go). A new timeout must be added to that deadline.
 //
 // # Lifetime of a replica
 //

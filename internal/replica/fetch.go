@@ -36,7 +36,7 @@ func (r *Replica) FetchSegment(ctx context.Context, number uint64) (*segment.Seg
 	}
 	r.mu.Lock()
 	retained, pending, err := r.findOrFetchSegment(number)
-	r.mu.Unlock()
+	r.releaseLock()
 	if pending == nil {
 		return retained, err
 	}
@@ -99,7 +99,7 @@ func (r *Replica) runFetch(ctx context.Context, number uint64, pending *fetch) {
 	r.hub.metrics.windowReads.Inc()
 	result, err := r.hub.options.Window.ReadSegment(ctx, r.key, number)
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	if r.fetches[number] != pending {
 		return
 	}

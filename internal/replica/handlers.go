@@ -49,7 +49,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(key)
-		defer r.mu.Unlock()
+		defer r.releaseLock()
 		if relay := control.Relay; relay.GetRoute() != nil {
 			r.startRelay(decodeLocation(key, relay.Route), cluster.NodeID(relay.Origin), cluster.NodeID(relay.FailedSource), now)
 		}
@@ -61,7 +61,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 	case *replicapb.Control_Status:
 		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
 		r := h.lockReplica(key)
-		defer r.mu.Unlock()
+		defer r.releaseLock()
 		r.handleStatus(from, h.decodeStatus(from, key, kind.Status, batch, now), now)
 	case *replicapb.Control_Probe:
 		h.handleProbe(from, key, control.Relay != nil)
@@ -95,7 +95,9 @@ func (h controlHandler) HandleDisconnect(peer cluster.NodeID) {
 		return
 	}
 	h.clock.suspensions.ConfirmStep() // A long pause ends every session, and with it the evidence of decodeStatus.
-	h.links.Delete(peer)
+	if ended, found := h.links.LoadAndDelete(peer); found {
+		h.queueDelay.removeSample(ended.(*link))
+	}
 	now := time.Now()
 	h.visitReplicas(func(r *Replica) {
 		r.subscribers.removeSubscriber(peer)

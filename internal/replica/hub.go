@@ -81,10 +81,11 @@ type Hub struct {
 	copyBps       atomic.Int64
 	warmer        gatewayWarmer
 	silence       peerSilence
-	queueDelay    atomic.Int64 // The result of GetQueueDelay.
+	queueDelay    delayEstimator
 
 	probeLimiter   *rate.Limiter
 	flushDeadlines *deadlineTable[*link]
+	checkDeadlines *deadlineTable[*Replica]
 
 	taskMu      sync.Mutex // Orders tasks.Go before tasks.Wait.
 	tasks       sync.WaitGroup
@@ -102,10 +103,12 @@ func New(options Options) *Hub {
 		options:        options,
 		metrics:        newMetrics(options.Metrics),
 		flushDeadlines: newDeadlineTable[*link](),
+		checkDeadlines: newDeadlineTable[*Replica](),
 		clock: clock{
 			id: rand.Uint64() | 1, startedAt: time.Now(), suspensions: cmp.Or(options.Suspensions, suspension.NewConfirmingDetector(nil, nil)),
 		},
 	}
+	h.queueDelay.samples = make(map[*link]delaySample)
 	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
@@ -137,18 +140,13 @@ func (h *Hub) runTicks(ctx context.Context) {
 			h.handleResume(total - suspendedTotal)
 			suspendedTotal = total
 		}
-		var newestProofAt time.Time
-		h.visitReplicas(func(r *Replica) {
-			newestProofAt = timing.GetLater(newestProofAt, r.GetCurrentAt())
-			if wasPaused {
-				// The messages of the source are still in the socket, so its silence proves nothing.
-				r.upstream.heardAt, r.upstream.progressAt = now, now
-			}
-			r.handleTick(now)
-		})
+		if wasPaused {
+			// The messages of the source are still in the socket, so its silence proves nothing.
+			h.visitReplicas(func(r *Replica) { r.upstream.heardAt, r.upstream.progressAt = now, now })
+		}
+		h.silence.recordTick(h.checkReplicas(now))
 		h.flushProofBatches(now)
-		h.silence.recordTick(!newestProofAt.IsZero() && now.Sub(newestProofAt) > silenceTimeout)
-		h.updateQueueDelay(now)
+		h.queueDelay.updateMedian(now)
 		h.warmGateways(now)
 	}
 }
@@ -201,7 +199,7 @@ func (h *Hub) lockReplica(key cluster.ReplicaKey) *Replica {
 			}
 			return r
 		}
-		r.mu.Unlock()
+		r.releaseLock()
 	}
 }
 

@@ -36,7 +36,6 @@ type link struct {
 
 	mu                  sync.Mutex // Guards the fields below, and orders the batches.
 	anchor              clockAnchor
-	delaySample         delaySample
 	controls            []*replicapb.Control
 	proofs              proofBatch
 	flushTimer          *time.Timer
@@ -99,7 +98,7 @@ func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 		l.anchor = clockAnchor{}
 	}
 	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
-	l.delaySample = delaySample{time.Duration(l.anchor.convertTime(now) - batch.SentAt), now}
+	l.hub.queueDelay.addSample(l, delaySample{time.Duration(l.anchor.convertTime(now) - batch.SentAt), now})
 	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
 		l.flushControls()
 	}

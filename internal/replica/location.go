@@ -22,7 +22,7 @@ type locateCall struct {
 // waitForLocation releases mu, and returns once the Locator has answered or started is closed.
 func (r *Replica) waitForLocation(ctx context.Context, started <-chan struct{}) error {
 	call := r.startLocate(time.Now())
-	r.mu.Unlock()
+	r.releaseLock()
 	select {
 	case <-started:
 		return nil
@@ -116,7 +116,7 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 	location = location.SelectRendition(r.selector)
 	if !r.isStarted() {
 		// AcquireReplica returns on this signal, so the snapshot must have the location first.
-		defer close(r.started)
+		defer r.markStarted()
 	} else if location == r.location {
 		return true
 	}
@@ -128,6 +128,11 @@ func (r *Replica) setLocation(location cluster.StreamLocation, now time.Time) bo
 	r.publishSnapshot(true)
 	r.sendStatus(now, true, true)
 	return true
+}
+
+func (r *Replica) markStarted() {
+	r.hasStarted.Store(true)
+	close(r.started)
 }
 
 func (r *Replica) becomeOrigin(location cluster.StreamLocation, now time.Time) {

@@ -48,7 +48,7 @@ type relayedQuery struct {
 // in transit. If the number is not known yet, it returns a channel instead: call again after Options.ResumeWaiters has got it.
 func (r *Replica) QueryNewestNumber(since time.Time) (number uint64, answered <-chan struct{}) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	if !r.query.answeredAt.Before(since) {
 		if r.isTakenDown(r.query.number) { // That segment never arrives.
 			return 0, nil

@@ -62,7 +62,7 @@ type partPosition struct {
 // PublishSegment. The segment's PublishSegment must follow its last part.
 func (h *Hub) PublishPart(location cluster.StreamLocation, saved *segment.Part) {
 	r, _ := h.lockOrigin(location, saved.Segment.RenditionRef)
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	if !saved.IsLast {
 		r.addPart(saved)
 		if saved.Index > len(r.cache.getParts(saved.Segment.Number)) {

@@ -43,7 +43,7 @@ func (c *testCluster) startPhasedStream(name string, phase time.Duration, isSile
 // measureProofs returns the control messages of the server id in each proofInterval, and the highest proof age of replicas.
 func (c *testCluster) measureProofs(id cluster.NodeID, replicas ...*Replica) (messageCount float64, maxAge time.Duration) {
 	const roundCount = 20
-	time.Sleep(5 * time.Second)
+	time.Sleep(5*time.Second + time.Millisecond) // No proof coincides with the start or the end.
 	previousCount := testutil.ToFloat64(c.hubs[id].metrics.sentBatches)
 	for range roundCount * proofInterval / batchDelay {
 		time.Sleep(batchDelay)

@@ -72,7 +72,7 @@ func (h *Hub) AcquireRendition(ctx context.Context, stream, selector string) (*R
 	default:
 		acquired.mu.Lock()
 	}
-	defer acquired.mu.Unlock()
+	defer acquired.releaseLock()
 	acquired.learnLocation(newest, time.Now())
 	if acquired.upstream.source == "" {
 		acquired.selectSource(time.Now())
@@ -98,7 +98,7 @@ func (h *Hub) lockOrigin(location cluster.StreamLocation, rendition segment.Rend
 	}
 	r, now := h.lockReplica(key), time.Now()
 	if previous := r.location.Renditions; r.selector == "" && !previous.IsZero() && previous != location.Renditions {
-		r.mu.Unlock() // Nothing else tells the replica of a rendition that a new broadcast lacks.
+		r.releaseLock() // Nothing else tells the replica of a rendition that a new broadcast lacks.
 		h.updateStreamReplicas(location.Stream, func(r *Replica) { r.setLocation(location, now) })
 		r = h.lockReplica(key)
 	}
@@ -115,7 +115,7 @@ func (h *Hub) measureRendition(location cluster.StreamLocation, saved *segment.S
 	}
 	inspected := h.options.InspectFormat(saved.Body)
 	r, now := h.lockOrigin(location, segment.RenditionRef{})
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	elements := location.Renditions.ListRenditions()
 	for other, declared := range elements {
 		if earlier, found := r.measured.FindIndex(declared.Name); found && other != index {

@@ -93,7 +93,7 @@ func (expiredWindow) ReadSegment(context.Context, cluster.ReplicaKey, uint64) (*
 }
 
 func TestAbandonedSubstituteIsAGap(t *testing.T) {
-	r := newReplica(&Hub{options: Options{Window: expiredWindow{}}, lifetime: t.Context()}, testStream)
+	r := newReplica(New(Options{Window: expiredWindow{}}), testStream)
 	renditions, _ := segment.NewRenditions([]segment.Rendition{{Name: "high", BitrateBps: 2}, {Name: "low", BitrateBps: 1}})
 	saved := makeSegment(2, 1)
 	saved.Renditions = renditions

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 )
+
+const noProofTime = math.MinInt64
 
 var errHubStopped = errors.New("replica hub has stopped")
 
@@ -74,16 +76,19 @@ type Replica struct {
 	substituteReads singleflight.Group
 
 	// Written with mu held, and read without it.
-	snapshot  atomic.Pointer[Snapshot]
-	currentAt atomic.Pointer[time.Time]
-	draining  atomic.Bool
+	snapshot atomic.Pointer[Snapshot]
+	// currentAt is a hub time, as the nanoseconds since clock.startedAt, or noProofTime.
+	currentAt  atomic.Int64
+	hasStarted atomic.Bool
+	draining   atomic.Bool
 
-	mu                    sync.Mutex // Guards the fields below.
+	mu                    sync.Mutex // Guards the fields below. releaseLock unlocks it.
 	changed, partsChanged chan struct{}
 	proofAdded            chan struct{} // Nil until GetProvenSnapshot needs it.
 	location              cluster.StreamLocation
 	measured              segment.Renditions
 	removed               bool
+	checkDeadline         time.Time // That in Hub.checkDeadlines.
 
 	startedAt      time.Time
 	reason         placement.ReplicaReason // "" unless a command or a subscriber has started the replica.
@@ -118,7 +123,6 @@ func newReplica(hub *Hub, key cluster.ReplicaKey) *Replica {
 		fetches:      make(map[uint64]*fetch),
 	}
 	r.stream, r.selector = cluster.SplitReplicaKey(key)
-	r.currentAt.Store(&time.Time{})
 	r.publishSnapshot(false)
 	return r
 }
@@ -130,7 +134,7 @@ func (h *Hub) AcquireReplica(ctx context.Context, key cluster.ReplicaKey) (*Repl
 	r.referenceCount++
 	// A new broadcast may have begun since an end, possibly on other servers.
 	if r.isStarted() && !r.GetSnapshot().Ended && !r.isSuperseded() {
-		r.mu.Unlock()
+		r.releaseLock()
 		return r, nil
 	}
 	started := r.started
@@ -159,7 +163,7 @@ func (h *Hub) HasReplica(key cluster.ReplicaKey) bool {
 // ReleaseReference ends a reference from AcquireReplica.
 func (r *Replica) ReleaseReference() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	if r.referenceCount == 0 {
 		panic(fmt.Sprintf("replica of stream %q was released without a reference", r.key))
 	}
@@ -176,14 +180,18 @@ func (r *Replica) GetSnapshot() *Snapshot { return r.snapshot.Load() }
 // the Snapshot, or the zero Time while it waits for the first segment of a broadcast or the first
 // proof. Call it before GetSnapshot.
 func (r *Replica) GetCurrentAt() time.Time {
-	return r.hub.clock.convertToLocalTime(*r.currentAt.Load())
+	offset := r.currentAt.Load()
+	if offset == noProofTime {
+		return time.Time{}
+	}
+	return r.hub.clock.convertToLocalTime(r.hub.clock.startedAt.Add(time.Duration(offset)))
 }
 
 // GetProvenSnapshot returns a snapshot whose Location was still that of the newest broadcast at since, which a final answer about
 // that broadcast needs. Without such a proof it returns a channel too: call again after Options.ResumeWaiters has got it.
 func (r *Replica) GetProvenSnapshot(since time.Time) (snapshot *Snapshot, changed <-chan struct{}) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	// The proof may be from a former source, whose location this replica does not adopt.
 	if proof := r.cache.proof; !r.getProofTime().Before(since) && r.location.Epoch >= proof.Epoch && (r.location.Live || proof.Ended) {
 		return r.GetSnapshot(), nil
@@ -200,7 +208,7 @@ func (r *Replica) IsDraining() bool { return r.draining.Load() }
 // applyUpdate calls update with the lock held, and returns false instead if r has been removed.
 func (r *Replica) applyUpdate(update func(r *Replica)) bool {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.releaseLock()
 	if r.removed {
 		return false
 	}
@@ -209,7 +217,7 @@ func (r *Replica) applyUpdate(update func(r *Replica)) bool {
 }
 
 // isStarted is false while a subscription or an AcquireReplica waits for the location. It needs no lock.
-func (r *Replica) isStarted() bool { return notify.IsClosed(r.started) }
+func (r *Replica) isStarted() bool { return r.hasStarted.Load() }
 
 func (r *Replica) isInUse(now time.Time) bool {
 	return r.referenceCount > 0 || r.subscribers.getCount() > 0 || now.Before(r.heldUntil)
@@ -241,6 +249,7 @@ func (r *Replica) handleTick(now time.Time) {
 func (r *Replica) removeFromHub(now time.Time) {
 	r.setSource(candidate{}, now)
 	r.removed = true
+	r.hub.checkDeadlines.removeKey(r)
 	r.hub.namedReplicas.Delete(r.key)
 	r.hub.replicas.Delete(r.key)
 	r.hub.metrics.replicas.Dec()
@@ -258,9 +267,10 @@ func (r *Replica) publishSnapshot(isChanged bool) {
 	if next.IsStarting && r.cache.proof.IsExpired {
 		next.ExpiredNumber = r.cache.proof.NewestNumber
 	}
+	resumedAt := r.hub.GetResumeTime()
 	for index, retained := range r.cache.segments {
 		next.Segments[index] = retained.Segment
-		if !r.wasNewestAtResume(index) {
+		if !resumedAt.IsZero() && !r.wasNewestAtResume(index, resumedAt) {
 			next.Segments[index] = r.hub.clock.backdateSegment(retained.Segment)
 		}
 	}
@@ -295,12 +305,12 @@ func (r *Replica) announceChange(changed chan struct{}, previous, newest *segmen
 }
 
 func (r *Replica) publishCurrentAt() {
-	var currentAt time.Time
+	currentAt := int64(noProofTime)
 	// While a new broadcast is on its way, a viewer must not join at the end of the previous one.
-	if !r.cache.holdsLastSegment() || r.hasEnded() {
-		currentAt = r.cache.proof.ValidAt
+	if validAt := r.cache.proof.ValidAt; !validAt.IsZero() && (!r.cache.holdsLastSegment() || r.hasEnded()) {
+		currentAt = int64(validAt.Sub(r.hub.clock.startedAt))
 	}
-	r.currentAt.Store(&currentAt)
+	r.currentAt.Store(currentAt)
 	if r.proofAdded != nil {
 		r.announceChange(r.proofAdded, nil, nil)
 		r.proofAdded = nil

@@ -41,9 +41,9 @@ func (r *Replica) addSegment(added *segment.Segment, now time.Time) {
 
 // wasNewestAtResume reports whether the successor of r.cache.segments[index] was saved after the latest suspension.
 // That event has then not made the segment outdated, so no viewer need skip it.
-func (r *Replica) wasNewestAtResume(index int) bool {
+func (r *Replica) wasNewestAtResume(index int, resumedAt time.Time) bool {
 	return index+1 < len(r.cache.segments) && r.cache.segments[index+1].Number == r.cache.segments[index].Number+1 &&
-		r.cache.segments[index+1].SavedAt.After(r.hub.GetResumeTime())
+		r.cache.segments[index+1].SavedAt.After(resumedAt)
 }
 
 // addProof accepts a proof from any server or epoch, because a proof stays true.

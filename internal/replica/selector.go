@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // sourceSelector is the subscription of a replica, and its alternatives. It decides, from the time and a replicaState, when to
@@ -148,6 +149,19 @@ func (s *sourceSelector) checkTimeouts(state replicaState, now time.Time) change
 		s.timeoutCount, s.failedAt = 0, nil
 	}
 	return ""
+}
+
+// computeIdleDeadline returns an instant before which checkTimeouts and decideAction change nothing, if the replica's proof is younger than
+// minProbeAge and awaits no segment.
+func (s *sourceSelector) computeIdleDeadline(hasSegment bool) time.Time {
+	if s.source == "" || !hasSegment || cmp.Or(s.responsive.server, s.current.server, s.fresher.server) != "" {
+		return time.Time{}
+	}
+	deadline := s.heardAt.Add(probedSilence)
+	if s.failedAt != nil {
+		deadline = timing.GetEarlier(deadline, s.subscribedAt.Add(failureRetention))
+	}
+	return deadline
 }
 
 // computeSilenceLimits returns the silence of the source at which probes start, and the one at which

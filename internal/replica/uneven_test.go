@@ -66,7 +66,7 @@ func (lowRenditionWindow) ReadSegment(_ context.Context, key cluster.ReplicaKey,
 }
 
 func TestSegmentOutlastsTheAbandonmentOfItsNumberInTheDefaultRendition(t *testing.T) {
-	hub := &Hub{options: Options{Window: lowRenditionWindow{}}, lifetime: t.Context(), metrics: newMetrics(nil)}
+	hub := New(Options{Window: lowRenditionWindow{}})
 	if fetched, err := newReplica(hub, testStream).FetchRendition(t.Context(), "low", 4); err != nil || fetched.Number != 4 {
 		t.Errorf("FetchRendition() = %+v, %v; expected segment 4", fetched, err)
 	}
