@@ -43,8 +43,8 @@
 // later, of which one counts as the next request's latency.
 //
 // That adds up to three intervals to a delivery's lag, and does not delay joins, moves or resumes. With
-// --coalesce-responses, a response's headers arrive with its body, up to 250 ms late, except for a connection's first
-// body.
+// --coalesce-responses, the headers of a response, a copy or an append arrive with the body, up to 250 ms late, except for a
+// connection's first body.
 //
 // # What is not modelled
 //

@@ -73,9 +73,10 @@ func (s *sender) scanChunk(plaintext []byte) span {
 	emulator, route := s.conn.emulator, s.conn.route
 	maxCharge := min(max(int64(emulator.getPath(route).computeByteRate()*progressInterval.Seconds()), 1), MaxWindowBytes/4)
 	s.isContinuing = s.scanner.hasCompleteBody && route.remote.Kind == KindClient
+	mayCoalesce := emulator.options.CoalesceResponses && s.scanner.hasCompleteBody && route.local.Kind != KindClient
 	first := s.scanner.scanSpan(plaintext, maxCharge)
 	s.traffic.addSpan(first)
-	if !emulator.options.CoalesceResponses || !s.isContinuing || first.isPayload || first.length == len(plaintext) {
+	if !mayCoalesce || first.isPayload || first.length == len(plaintext) {
 		return first
 	}
 	scanner := s.scanner

@@ -198,6 +198,22 @@ func TestCoalescedHeadersArriveWithAFastBodyOnly(t *testing.T) {
 	}
 }
 
+func TestCoalescedMessageBetweenServersIsOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newPipeNetwork(t)
+		source := network.startNode(Endpoint{Kind: KindServer})
+		source.options.CoalesceResponses = true
+		subscriber, accepted := source.connectFrom(network.newEmulator(Endpoint{}), Endpoint{Kind: KindServer})
+		measureTransfer(t, accepted, subscriber, newSegmentBody(0))
+		message := slices.Concat([]byte("header"), newSegmentBody(1))
+		_, err := accepted.Write(message)
+		requireNoError(t, err)
+		if byteCount, err := subscriber.Read(make([]byte, 2*len(message))); byteCount != len(message) {
+			t.Errorf("first read = %d bytes, %v, expected %d", byteCount, err, len(message))
+		}
+	})
+}
+
 func TestBatchIntervalDelaysOnlyBytesAfterTheFirstBody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newPipeNetwork(t)
