@@ -22,14 +22,19 @@ At the end of the input, the duration is limited to the end of the audio minus t
 
 Cost: during a real pause, parts are up to 9 s late, as at 03ac1ae5, and a stream queues up to a quarter of the segment size limit.
 
-## Open
+## Several renditions
 
-Several renditions have no such queue. With it, a pause of all video delayed a part by 4.02 s, where `TestRenditionsShareTheirCuts` allows 0.5 s.
-That bound excludes exact durations after a delay, because the inputs are equal until the video arrives. A delay of 3.5 s lists 4.3, 0.0 and 1.7 s for three intervals of 2 s. `TestDelayOfAllRenditionsKeepsSegmentDurations` is an expected failure.
+At first they had no such queue, so that a pause of all video delayed no part by over 0.5 s. A delay of 3.5 s then listed 4.3, 0.0 and 1.7 s for three intervals of 2 s.
+No rule gives both, because the inputs are equal until the video arrives. Right durations take precedence, so they have the queue too, and list 2.0 s throughout.
+
+Cost: a pause of all video for 5 s delays a part by 4.54 s, as with one rendition. `TestRenditionsShareTheirCuts` now bounds that case by the pause, and the others by 0.5 s as before.
+A rendition without video does not wait, so its segment ends when the delayed keyframe arrives.
+
+## Open
 
 With open GOPs in H.264, the still picture after 10 s is a recovery point, and Chromium reports a decode error. At 03ac1ae5, hls.js stalled at the same pause and did not resume.
 No fix was tried: the latest IDR picture can be as old as the broadcast. `TestStillPictureOfAnOpenGOPIsAnIDRPicture` is an expected failure.
 
 ## Tests
 
-`TestSingleDelayOfVideoKeepsSegmentDurations` and `TestLowFrameRateKeepsSegmentDurations`.
+`TestSingleDelayOfVideoKeepsSegmentDurations`, `TestDelayOfAllRenditionsKeepsSegmentDurations` and `TestLowFrameRateKeepsSegmentDurations`.

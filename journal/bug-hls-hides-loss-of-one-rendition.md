@@ -24,7 +24,6 @@ A blocking reload may also name a number that only a leading rendition has, and 
 In two runs of the independent check of recorded requests, with frequent losses, 1.3% and 0.2% of the listed entries had another sequence number than a variant's. No rule can avoid that:
 the other variants may have listed the number before the loss is known. If a new broadcast lacks a rendition whose count was ahead, that playlist starts afresh.
 
-**Open.** `PART-TARGET` still rises when an encoder drops video. The segmenter lets audio end a part only after 1 s without video, so that a burst of audio does not.
-A playlist cannot list the longer part below its target. The segmenter would have to hold the audio back, and divide it among parts afterwards.
+The rise of `PART-TARGET` after dropped video has [its own entry](bug-dropped-video-raises-part-target.md).
 
 **Tests.** `TestLossOfOneRenditionGetsADiscontinuityTagInAll`, and `renditionmarkers_test.go` in `internal/playback/hls`.

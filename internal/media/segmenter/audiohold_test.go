@@ -13,7 +13,7 @@ import (
 func cutArrivals(t *testing.T, arrivals []arrival) (durations []time.Duration, output []byte) {
 	t.Helper()
 	var duration time.Duration
-	group := NewGroup(Options{SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20, EmitPart: func(part Part) error {
+	writeArrivals(t, arrivals, Options{SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20, EmitPart: func(part Part) error {
 		if part.Rendition != 0 {
 			return nil
 		}
@@ -22,6 +22,13 @@ func cutArrivals(t *testing.T, arrivals []arrival) (durations []time.Duration, o
 		}
 		return nil
 	}})
+	return durations, output
+}
+
+// writeArrivals writes arrivals to a new Group in the order of their times, and flushes it.
+func writeArrivals(t *testing.T, arrivals []arrival, options Options) {
+	t.Helper()
+	group := NewGroup(options)
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return int((a.at - b.at).Microseconds()) })
 	for _, next := range arrivals {
 		if _, err := group.DeclareTrack(next.frame.GetTrack()); err != nil {
@@ -36,7 +43,6 @@ func cutArrivals(t *testing.T, arrivals []arrival) (durations []time.Duration, o
 	if err := group.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	return durations, output
 }
 
 // The audio arrives in bursts before the pictures, and its last burst after them, as from ffmpeg's MPEG-TS muxer.
@@ -62,11 +68,9 @@ func TestDelayOfAllRenditionsKeepsSegmentDurations(t *testing.T) {
 		}
 	}
 	actual, _ := cutArrivals(t, arrivals)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := slices.Repeat([]time.Duration{2 * time.Second}, 8); !slices.Equal(actual, expected) {
-			t.Errorf("durations = %v, expected %v", actual, expected)
-		}
-	})
+	if expected := slices.Repeat([]time.Duration{2 * time.Second}, 8); !slices.Equal(actual, expected) {
+		t.Errorf("durations = %v, expected %v", actual, expected)
+	}
 }
 
 // Chromium cannot decode an H.264 recovery point twice in a row.

@@ -93,6 +93,7 @@ type period struct {
 	videoRun time.Duration
 	// maxAudioEnd limits how far audio extends the period beyond the last picture.
 	maxAudioEnd time.Duration
+	pause       videoPause
 	// hasLoss is true after a loss of each kind, for audio only up to its next frame.
 	hasLoss [kindCount]bool
 	// endsAtKeyframe is true after a gap, a jump, or a change of the audio.
@@ -168,7 +169,13 @@ func (p *period) getEndTime() time.Duration {
 func (p *period) getPauseThreshold() time.Duration { return p.videoRun + maxTimestampStep }
 
 func (p *period) isLedByAudio() bool {
-	return p.main == kindVideo && p.hasStarted && (p.silences[kindVideo] > p.getPauseThreshold() || p.hasLoss[kindVideo])
+	return p.main == kindVideo && p.hasStarted &&
+		(p.silences[kindVideo] > p.getPauseThreshold() || p.hasLoss[kindVideo] || (p.pause.end != 0 && p.exceedsPart(p.pause.end)))
+}
+
+// exceedsPart reports whether the current part would be too long if it ended at end.
+func (p *period) exceedsPart(end time.Duration) bool {
+	return end-p.partStart > p.options.PartDuration+time.Millisecond
 }
 
 func (p *period) addFrame(frame elementary.Frame) error {
@@ -251,12 +258,16 @@ func (p *period) cutAtAudio(frame elementary.Frame, size int) error {
 	}
 	end := p.getEndTime()
 	isLast := end-p.segmentStart >= maxSegmentDuration || isFull
-	return p.cutPart(end, p.clocks[kindAudio].duration, frame.SegmentIndex, isLast, false)
+	duration := p.clocks[kindAudio].duration
+	if p.pause.isAtLastAudio {
+		duration = max(duration, p.pause.end-end)
+	}
+	return p.cutPart(end, duration, frame.SegmentIndex, isLast, false)
 }
 
 // cutPart ends the part before a frame at end if isLast, or if that frame's duration would make the part too long.
 func (p *period) cutPart(end, duration time.Duration, index uint64, isLast, isKeyframe bool) error {
-	if p.partBytes == 0 || (!isLast && (end == p.partStart || end+duration-p.partStart <= p.options.PartDuration+time.Millisecond)) {
+	if p.partBytes == 0 || (!isLast && (end == p.partStart || !p.exceedsPart(end+duration))) {
 		return nil
 	}
 	if err := p.emitPart(end, isLast); err != nil {
@@ -286,7 +297,11 @@ func (p *period) emitPart(end time.Duration, isLast bool) (err error) {
 	part := p.part
 	part.Index = *p.nextIndex - 1
 	part.Duration, part.ContentType, part.IsLast = max(end-p.partStart, media.MinSegmentDuration), p.container.getContentType(), isLast
-	if part.Body, err = p.container.takePart(end, isLast); err != nil {
+	pictureEnd := end
+	if p.pause.end != unknownPauseEnd { // After a gap between two MP4 samples, browsers wait for a keyframe.
+		pictureEnd = max(end, p.pause.end)
+	}
+	if part.Body, err = p.container.takePart(pictureEnd, isLast); err != nil {
 		return err
 	}
 	if p.part, p.partStart, p.partBytes = (Part{}), end, 0; isLast {

@@ -168,7 +168,7 @@ func (s *Segmenter) IsAwaitingKeyframe() bool {
 
 // MarkLoss implements elementary.Sink. The next keyframe has a discontinuity, unless the timestamps show that no audio is missing.
 func (s *Segmenter) MarkLoss(track elementary.Track, _ string) error {
-	if err := s.releaseAllAudio(); err != nil {
+	if err := s.releaseAudioWithoutPicture(track.IsVideo); err != nil {
 		return err
 	}
 	if s.period == nil && s.probe.formats[s.probe.getMainKind()] != nil && track.IsVideo == (s.probe.formats[kindVideo] != nil) && !s.probe.isWaitingForVideo() {
