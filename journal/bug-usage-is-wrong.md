@@ -19,7 +19,9 @@ A server stores when it last saved, and whether it has stopped cleanly. etcd has
 
 **Cost.** Up to one segment's time is omitted where a viewer arrives and leaves. A minute settles after 5 s instead of 2. A crash leaves every minute of the server's absence incomplete. An idle server writes one more file in 10 s.
 
-**Still open.** A restore of etcd forgets earlier removals and empty disks (`TestUsageNamesAReplacedDiskAfterARestore`); the servers would have to keep them. A disk that is replaced by an older copy of a cleanly stopped server, or cloned under a new ID, is not detected.
+[Restores and unwritten crashes](bug-usage-forgets-losses.md) were fixed later.
+
+**Still open.** A disk that is cloned under a new ID is not detected.
 A viewer that moves while its broadcaster is silent is not counted until the next video.
 
 **Tests.** `TestViewerSecondsEndWithTheViewersLastRequest`, `TestOnlyMinutesFromTheLastSaveBeforeACrashAreLossy`, `TestSettledMinuteDoesNotGrow`, `TestUsageNamesEachServerWhoseShareMayBeLost`.

@@ -115,9 +115,14 @@ func (c *Membership) publishMember(ctx context.Context, lease clientv3.LeaseID, 
 				"server %q at %s does not answer, and may only be cut off; use another id, or run `bitlark remove %[1]s` if it has stopped for good",
 				self.ID, holder.PeerAddress)
 		}
-		if *publishedRevision == 0 && c.hasStartedEmpty && holder.Role == cluster.RoleServer && holder.BootID != self.BootID {
-			writes = append(writes, store.NewDiskLossWrite(self.ID))
+		if *publishedRevision == 0 && holder.Role == cluster.RoleServer && holder.BootID != self.BootID {
+			c.predecessorBootID.Store(uint64(holder.BootID))
 		}
+	}
+	// An etcd that has lost data may lack the registration of a predecessor.
+	mayHavePredecessor := c.GetPredecessorBootID() != 0 || self.Role == cluster.RoleServer && c.etcd.IsHistoryLost()
+	if *publishedRevision == 0 && c.hasStartedEmpty && mayHavePredecessor {
+		writes = append(writes, store.NewDiskLossWrite(self.ID))
 	}
 	writes = append(writes,
 		clientv3.OpPut(memberKey, store.EncodeValue(self)),

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"strconv"
 	"sync"
@@ -36,6 +37,8 @@ type Membership struct {
 	dialMember func(context.Context, cluster.Member, string) (net.Conn, error)
 	// hasStartedEmpty is true if Options.Position is zero.
 	hasStartedEmpty bool
+	// predecessorBootID is the result of GetPredecessorBootID.
+	predecessorBootID atomic.Uint64
 
 	self        atomic.Pointer[cluster.Member]
 	selfChanged chan struct{} // Makes the node register again.
@@ -60,8 +63,10 @@ func newMembership(shared subject, options Options, retained *historyKeeper) *Me
 		hasStartedEmpty: options.Position == Position{},
 		selfChanged:     make(chan struct{}, 1), registration: semaphore.NewWeighted(1),
 		suspensions: suspension.NewDetector(nil), resigned: make(chan struct{}),
-		members: &memberTable{logger: options.Logger, changed: make(chan struct{})}, registered: make(chan struct{}), retained: retained,
+		members:    &memberTable{logger: options.Logger, changed: make(chan struct{}), diskLosses: make(DiskLosses)},
+		registered: make(chan struct{}), retained: retained,
 	}
+	maps.Copy(membership.members.diskLosses, options.RetainedHistory.DiskLosses)
 	membership.self.Store(&options.Self)
 	membership.lastContact.Store(new(time.Time))
 	membership.lateContactAt.Store(new(time.Time))
@@ -119,6 +124,11 @@ func (c *Membership) checkProcessStopped(ctx context.Context, id cluster.NodeID,
 		})
 	}
 	return probes.Wait()
+}
+
+// GetPredecessorBootID returns the process whose registration this one has replaced at its start, or 0. It requires WaitForRegistration.
+func (c *Membership) GetPredecessorBootID() cluster.BootID {
+	return cluster.BootID(c.predecessorBootID.Load())
 }
 
 // FormatMemberVersion returns the version of member for an api.Command. It changes with each restart.

@@ -29,6 +29,8 @@ type memberTable struct {
 	members                    map[string]cluster.Member
 	leased                     map[string]bool
 	changed                    chan struct{} // Closed and replaced on each change.
+	// diskLosses outlasts deletions and snapshots, because a restore needs it.
+	diskLosses DiskLosses
 }
 
 func (t *memberTable) ResetKeys(entries []*mvccpb.KeyValue, revision int64) {
@@ -62,6 +64,15 @@ func (t *memberTable) applyEvent(event *clientv3.Event) {
 	t.events[key] = event
 	if id, isLease := strings.CutPrefix(key, store.LeasePrefix); isLease {
 		t.leased[id] = isPresent
+		return
+	}
+	if strings.HasPrefix(key, store.DiskLossPrefix) {
+		if !isPresent {
+			return
+		}
+		if err := t.diskLosses.addEntry(event.Kv); err != nil {
+			t.logger.Error("disk loss ignored", "error", err)
+		}
 		return
 	}
 	id := strings.TrimPrefix(key, store.MemberPrefix)

@@ -35,6 +35,8 @@ type RetainedHistory struct {
 	ServerAddresses map[cluster.NodeID]string `json:"server_addresses,omitempty"`
 	// Ends are the latest in the records that this server has stored, or has read after a takedown, oldest first.
 	Ends []EndedBroadcast `json:"ends,omitempty"`
+	// DiskLosses are those of the last diskLossLifetime.
+	DiskLosses DiskLosses `json:"disk_losses,omitempty"`
 }
 
 // EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
@@ -115,7 +117,7 @@ func (c *Membership) sampleRoster() {
 // GetRetainedHistory returns the value of Options.RetainedHistory for the next process. The caller must not modify it.
 func (c *Membership) GetRetainedHistory() RetainedHistory {
 	c.sampleRoster()
-	k := c.retained
+	k, diskLosses := c.retained, c.members.listDiskLosses()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.snapshot == nil {
@@ -123,6 +125,7 @@ func (c *Membership) GetRetainedHistory() RetainedHistory {
 	}
 	history := *k.snapshot
 	history.Ends = slices.Clip(k.ends) // observeRecord only appends.
+	history.DiskLosses = diskLosses
 	return history
 }
 

@@ -130,6 +130,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 	meter := usage.NewMeter(filepath.Join(settings.DataDir, usageDirectoryName), s.Logger)
+	meter.SetProcess(usage.Process{BootID: s.self.BootID, GetPredecessorBootID: s.metadata.GetPredecessorBootID})
 	s.addServices(meter.Run)
 	uploadBudget := requestbody.NewBudget(settings.MaxSegmentBytes)
 	s.ingest, err = streamlog.New(streamlog.Options{

@@ -25,6 +25,8 @@ type Node interface {
 	// WriteKeysBack and WriteEndsBack store the node's stream keys and ended broadcasts while etcd has the fence open.
 	WriteKeysBack(ctx context.Context, open store.Fence) error
 	WriteEndsBack(ctx context.Context, open store.Fence) error
+	// WriteDiskLossesBack does the same for the removals and replaced disks of servers, which keep their usage from being final.
+	WriteDiskLossesBack(ctx context.Context, open store.Fence) error
 	// MergeContents combines etcd, the write-backs and backup. It may write while store.GenerationKey has mergingValue, may be
 	// repeated, and returns the remaining writes and RestoreResult.AmbiguousStreams.
 	MergeContents(ctx context.Context, backup json.RawMessage, minNumber uint64, mergingValue string) ([]clientv3.Op, []string, error)

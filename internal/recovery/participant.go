@@ -104,7 +104,7 @@ func (m *Participant) updateStatus(ctx context.Context) error {
 	return err
 }
 
-// writeNodeStateBack gives the fenced etcd the servers and the stream keys that this node knows.
+// writeNodeStateBack gives the fenced etcd the servers, the stream keys and the disk losses that this node knows.
 func (m *Participant) writeNodeStateBack(ctx context.Context, current round) error {
 	servers, isComplete := m.node.ListKnownServers()
 	if err := m.addFormerServers(ctx, current, servers); err != nil {
@@ -112,6 +112,9 @@ func (m *Participant) writeNodeStateBack(ctx context.Context, current round) err
 	}
 	if err := m.node.WriteKeysBack(ctx, current.getOpenFence()); err != nil {
 		return fmt.Errorf("write the stream keys back: %w", err)
+	}
+	if err := m.node.WriteDiskLossesBack(ctx, current.getOpenFence()); err != nil {
+		return fmt.Errorf("write the disk losses back: %w", err)
 	}
 	if !isComplete {
 		return nil

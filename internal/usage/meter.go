@@ -62,7 +62,8 @@ type Meter struct {
 	directory  string
 	logger     *slog.Logger
 	failureLog rate.Sometimes
-	coverage   coverage // Immutable.
+	stored     storedCoverage // Immutable.
+	process    Process
 
 	fileMu sync.Mutex // Serializes the access to the files, and guards unsaved. It precedes mu.
 	// unsaved has the whole content of each file that is outdated, so that the retry of a failed write adds nothing twice.
@@ -76,8 +77,22 @@ type Meter struct {
 // NewMeter returns a Meter that keeps its files in directory, and its coverage beside that. The caller must call Run.
 func NewMeter(directory string, logger *slog.Logger) *Meter {
 	return &Meter{
-		directory: directory, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}, coverage: readCoverage(directory + coverageSuffix),
+		directory: directory, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}, stored: readCoverage(directory + coverageSuffix),
 		unsaved: make(map[time.Time]Totals), added: make(map[time.Time]Totals),
+	}
+}
+
+// SetProcess lets the Meter detect a predecessor that has left no trace on the disk. It must precede all other calls, and creates
+// the coverage of a disk that has none.
+func (m *Meter) SetProcess(process Process) {
+	if m.process = process; m.stored.isAbsent {
+		m.logFailure(jsonfile.WriteValue(m.directory+coverageSuffix, coverage{SavedAt: time.Now()}))
+	}
+}
+
+func (m *Meter) logFailure(err error) {
+	if err != nil {
+		m.failureLog.Do(func() { m.logger.Warn("usage files are not updated", "directory", m.directory, "error", err) })
 	}
 }
 
@@ -117,7 +132,7 @@ func (m *Meter) addUsage(instant time.Time, stream string, added api.Usage) {
 // ReadMinute returns the usage of the minute that contains instant.
 func (m *Meter) ReadMinute(instant time.Time) (report Report, err error) {
 	minute := instant.Truncate(time.Minute).UTC()
-	report.IsOpen, report.IsLossy = isOpen(minute), m.coverage.mayLackCounts(minute)
+	report.IsOpen, report.IsLossy = isOpen(minute), m.stored.continueCoverage(m.process).mayLackCounts(minute)
 	m.fileMu.Lock()
 	defer m.fileMu.Unlock()
 	if report.Totals = maps.Clone(m.unsaved[minute]); report.Totals == nil {
@@ -151,7 +166,8 @@ func (m *Meter) readFile(minute time.Time) (Totals, error) {
 func (m *Meter) Run(ctx context.Context) error {
 	var trimmedAt time.Time
 	for isRunning := true; ; isRunning = timing.WaitForTick(ctx, saveInterval) {
-		saved := coverage{SavedAt: time.Now(), IsRunning: isRunning, Losses: m.coverage.Losses}
+		saved := m.stored.continueCoverage(m.process)
+		saved.SavedAt, saved.IsRunning = time.Now(), isRunning
 		err := m.saveCounts()
 		if err == nil {
 			err = jsonfile.WriteValue(m.directory+coverageSuffix, saved)
@@ -159,9 +175,7 @@ func (m *Meter) Run(ctx context.Context) error {
 		if isRunning && time.Since(trimmedAt) >= time.Hour {
 			err, trimmedAt = errors.Join(err, m.deleteExpiredFiles()), time.Now()
 		}
-		if err != nil {
-			m.failureLog.Do(func() { m.logger.Warn("usage files are not updated", "directory", m.directory, "error", err) })
-		}
+		m.logFailure(err)
 		if !isRunning {
 			return nil
 		}

@@ -12,10 +12,10 @@ import (
 const (
 	KeyRoot           = "/bitlark/"
 	NodePrefix        = KeyRoot + "nodes/"
-	MemberPrefix      = NodePrefix + "member/"   // Kept until the node is removed.
-	LeasePrefix       = NodePrefix + "lease/"    // Bound to the node's lease.
-	RemovalPrefix     = KeyRoot + "removals/"    // Empty values, which garbage collection deletes.
-	DiskLossPrefix    = KeyRoot + "disk-losses/" // Times, which garbage collection deletes.
+	MemberPrefix      = NodePrefix + "member/"    // Kept until the node is removed.
+	LeasePrefix       = NodePrefix + "lease/"     // Bound to the node's lease.
+	RemovalPrefix     = KeyRoot + "removals/"     // Empty values, which garbage collection deletes.
+	DiskLossPrefix    = NodePrefix + "disk-loss/" // Times, at ID or ID/SUFFIX, which garbage collection deletes.
 	GenerationKey     = KeyRoot + "generation"
 	WriterPrefix      = KeyRoot + "writers/" // Empty values; see Writer.
 	LastWriterKey     = KeyRoot + "last-writer"
