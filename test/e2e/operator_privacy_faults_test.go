@@ -80,7 +80,7 @@ func TestNewServerKeepsAStreamPrivateAfterEtcdLosesItsDeclaringNode(t *testing.T
 	c.RestartNodes(etcdID, "added-directory", "added-server")
 	waitForSuccess(t, c.GetNode("added-server").URL+"/v1/streams/paid-1/segments/1"+signedQuery)
 	for _, id := range []string{"added-server", "added-directory"} {
-		checkUnsignedRequestsFail(t, c, id)
+		checkUnsignedRequestsFailWithoutEtcd(t, c, id)
 	}
 }
 

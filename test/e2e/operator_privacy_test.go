@@ -26,9 +26,21 @@ func startPartlyPrivateCluster(t *testing.T, binaryPath string) (c *testcluster.
 	return c, "?signature=" + c.RunCommand("sign", "paid-1", "--format=signature", secretFlag)
 }
 
+var unsignedPaths = []string{"/v1/streams/paid-1/live", "/v1/streams/PAID-1/segments/1", "/hls/paid-1/index.m3u8", "/hls/paid-1/rewind.m3u8"}
+
 func checkUnsignedRequestsFail(t *testing.T, c *testcluster.Cluster, id string) {
 	t.Helper()
-	for _, path := range []string{"/v1/streams/paid-1/live", "/v1/streams/PAID-1/segments/1", "/hls/paid-1/index.m3u8", "/hls/paid-1/rewind.m3u8"} {
+	for _, path := range unsignedPaths {
+		if response, body := fetchURL(t, c.GetNode(id).URL+path); response.StatusCode != http.StatusForbidden {
+			t.Fatalf("unsigned %s at %s = %d %s, expected 403", path, id, response.StatusCode, body)
+		}
+	}
+}
+
+// checkUnsignedRequestsFailWithoutEtcd is for a node that cannot reach an intact etcd. It answers 403 only while it has a lease.
+func checkUnsignedRequestsFailWithoutEtcd(t *testing.T, c *testcluster.Cluster, id string) {
+	t.Helper()
+	for _, path := range unsignedPaths {
 		response, body := fetchURL(t, c.GetNode(id).URL+path)
 		isUnconfirmed := response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, "is still private")
 		if response.StatusCode != http.StatusForbidden && !isUnconfirmed {
@@ -64,13 +76,13 @@ func TestNodesWithoutTheSettingKeepStreamsPrivate(t *testing.T) {
 		}
 	}
 	c.KillNode("metadata-0")
-	checkUnsignedRequestsFail(t, c, "added-server")
-	checkUnsignedRequestsFail(t, c, "added-directory")
+	checkUnsignedRequestsFailWithoutEtcd(t, c, "added-server")
+	checkUnsignedRequestsFailWithoutEtcd(t, c, "added-directory")
 
 	for _, id := range c.ListIDs(cluster.RoleServer, cluster.RoleDirectory) {
 		c.KillNode(id)
 	}
 	c.WipeDisk("metadata-0")
 	c.RestartNodes("metadata-0", "server-0-0")
-	checkUnsignedRequestsFail(t, c, "server-0-0")
+	checkUnsignedRequestsFailWithoutEtcd(t, c, "server-0-0")
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -57,26 +58,56 @@ func TestRevocationsAreConfirmedAfterACrashOfBothHolders(t *testing.T) {
 	}
 }
 
-// One holder is partitioned during the takedown. The other stops together with etcd, which loses its data.
+// One holder is partitioned during the takedown. The other servers stop together with etcd, which loses its data.
 func TestRunningServerServesNoMissedTakedownAfterALossOfEtcd(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: 2})
-	outdated, informed := c.GetNode("server-0-0"), "server-0-1"
+	t.Run("confirmed", func(t *testing.T) {
+		checkMissedTakedown(t, 3, func(c *testcluster.Cluster, stream string) { c.RunCommand("takedown", stream) })
+	})
+	t.Run("unconfirmed", func(t *testing.T) { // It is in force although one disk confirms nothing.
+		checkMissedTakedown(t, 2, func(c *testcluster.Cluster, stream string) {
+			c.CheckCommandFails(`["server-0-1"] have it on disk`, "takedown", stream)
+		})
+	})
+}
+
+// startStreamAtHolder saves one segment in new streams until server id is a holder of one, which it returns.
+func startStreamAtHolder(t *testing.T, c *testcluster.Cluster, id string) (stream string) {
+	streamCount := 0
+	testwait.WaitUntil(t, progressTimeout, func() error {
+		streamCount++
+		stream = fmt.Sprint("show-", streamCount)
+		waitForUploadStatus(t, c, http.StatusCreated, stream, c.CreateKey(stream), "first", 0)
+		if status := c.GetStream(stream); status.Owner != id && status.Backup != id {
+			return fmt.Errorf("the holders of %s are %s and %s, expected %s", stream, status.Owner, status.Backup, id)
+		}
+		return nil
+	})
+	return stream
+}
+
+func checkMissedTakedown(t *testing.T, serverCount int, takeDownStream func(c *testcluster.Cluster, stream string)) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1, ServersPerRegion: serverCount})
+	outdated := c.GetNode("server-0-0")
+	informed := slices.DeleteFunc(c.ListIDs(cluster.RoleServer), func(id string) bool { return id == outdated.ID })
 	peerAddress, etcdAddress, etcdTarget := c.AllocateAddress(), c.AllocateAddress(), strings.TrimPrefix(c.GetFlag(etcdID, "client-url"), "https://")
 	cutPeerLink, cutEtcdLink := startSeverableProxy(t, peerAddress, c.GetFlag(outdated.ID, "peer-address")), startSeverableProxy(t, etcdAddress, etcdTarget)
 	c.KillNode(outdated.ID)
 	c.SetFlags(outdated.ID, "--peer-address="+peerAddress, "--etcd-endpoints=https://"+etcdAddress)
 	c.RestartNodes(outdated.ID)
-	waitForUploadStatus(t, c, http.StatusCreated, "show", c.CreateKey("show"), "first", 0)
-	segmentURL := outdated.URL + "/v1/streams/show/segments/1"
+	stream := startStreamAtHolder(t, c, outdated.ID)
+	segmentURL := outdated.URL + "/v1/streams/" + stream + "/segments/1"
 	waitForSuccess(t, segmentURL)
 
 	c.SignalNode(outdated.ID, syscall.SIGSTOP)
 	cutPeerLink()
 	cutEtcdLink()
-	c.CheckCommandFails(`["server-0-1"] have it on disk`, "takedown", "show") // It is in force although one disk confirms nothing.
+	takeDownStream(c, stream)
 	confirmedAt := time.Now()
-	c.KillNode(informed)
+	for _, id := range informed {
+		c.KillNode(id)
+	}
 	c.KillNode(etcdID)
 	c.WipeDisk(etcdID)
 	c.RestartNodes(etcdID)
@@ -89,6 +120,6 @@ func TestRunningServerServesNoMissedTakedownAfterALossOfEtcd(t *testing.T) {
 			t.Fatalf("segment 1 = %d %s, expected 503 or 410", status, body)
 		}
 	}
-	c.RestartNodes(informed)
+	c.RestartNodes(informed...)
 	waitForStatus(t, http.StatusGone, http.MethodGet, segmentURL, "", "")
 }
