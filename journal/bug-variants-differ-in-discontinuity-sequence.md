@@ -22,3 +22,12 @@ have `AwaitsDiscontinuity`, and live playlists list them and their parts as gaps
 
 **Still open.** A live playlist lists the saved segments before the shared discontinuity as gaps, so its players skip them. An independent, model-run check of a recorded history reported that in 437 of 917 listed gaps.
 `TestSavedSegmentAfterTheLossOfOneRenditionIsPlayable` is its expected failure. A playlist could instead wait until every rendition has begun a number, which delays all of them.
+
+A second attempt, by reasoning, found no rule without that delay. Once a leading rendition has listed a number without a tag, the lossy one can list its segment of that number in only these ways:
+
+| Entry | What it breaks |
+|---|---|
+| With a tag | Matching content has different sequence numbers, and hls.js skips or repeats media at a switch |
+| With a tag, and two tags in a row in the others at the shared discontinuity | The same rule of RFC 8216, 6.2.4, for those segments. It should align hls.js, but no player was tried |
+| Without a tag | The loss has no marker, and a new format has the wrong map |
+| As a gap | Saved media is skipped. This is the present choice |
