@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica/replicapb"
 )
@@ -16,8 +14,8 @@ type (
 	segmentHandler struct{ *Hub }
 )
 
-func (h *Hub) decodeHeader(from cluster.NodeID, header []byte, message proto.Message) bool {
-	err := proto.Unmarshal(header, message)
+// checkDecoding reports whether err, the result of decoding a header, is nil.
+func (h *Hub) checkDecoding(from cluster.NodeID, err error) bool {
 	if err != nil {
 		h.options.Logger.Warn("replica message cannot be decoded", "peer", from, "error", err)
 	}
@@ -26,7 +24,7 @@ func (h *Hub) decodeHeader(from cluster.NodeID, header []byte, message proto.Mes
 
 func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	batch, now := &replicapb.Batch{}, time.Now()
-	if !h.decodeHeader(from, header, batch) {
+	if !h.checkDecoding(from, batch.UnmarshalVT(header)) {
 		return
 	}
 	h.recordPeerMessage(from)
@@ -110,7 +108,7 @@ func (h controlHandler) HandleDisconnect(peer cluster.NodeID) {
 
 func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte) {
 	header := &replicapb.Segment{}
-	if !h.decodeHeader(from, encoded, header) || header.ReceiverClockId != h.clock.id {
+	if !h.checkDecoding(from, header.UnmarshalVT(encoded)) || header.ReceiverClockId != h.clock.id {
 		return
 	}
 	h.metrics.receivedBytes.Add(float64(len(body)))

@@ -69,7 +69,7 @@ func NewMessenger(network *Network, protocol string, handler Handler) *Messenger
 // returns false if the queue of to is full or Run has stopped. The payload is not copied and
 // must not change afterwards.
 func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload []byte) bool {
-	encoded, err := proto.Marshal(header)
+	encoded, err := encodeHeader(header)
 	if err != nil {
 		m.network.options.Logger.Error("peer message cannot be encoded", "protocol", m.protocol, "error", err)
 		return false
@@ -81,6 +81,14 @@ func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload
 	}
 	m.mu.Unlock()
 	return current != nil && current.enqueueFrame(frame{kind: frameMessage, header: encoded, payload: payload})
+}
+
+// encodeHeader prefers the encoder that protoc-gen-go-vtproto has generated, which uses no reflection.
+func encodeHeader(header proto.Message) ([]byte, error) {
+	if generated, found := header.(interface{ MarshalVT() ([]byte, error) }); found {
+		return generated.MarshalVT()
+	}
+	return proto.Marshal(header)
 }
 
 // CountUnsentBytes returns the size of the messages for peer that are queued or being written.
