@@ -6,12 +6,13 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
-// releaseLock unlocks mu. It first derives from the state when the replica next needs handleTick, so no update has to arm a timeout.
+// releaseLock unlocks mu. It first derives from the state the replica's report, and when it next needs handleTick, so no update has to.
 func (r *Replica) releaseLock() {
 	if deadline := timing.GetLater(r.computeCheckDeadline(), r.startedAt); !r.removed && !deadline.Equal(r.checkDeadline) {
 		r.checkDeadline = deadline
 		r.hub.checkDeadlines.setDeadline(r, deadline)
 	}
+	r.publishReport(time.Now())
 	r.mu.Unlock()
 }
 
@@ -30,7 +31,7 @@ func (r *Replica) computeCheckDeadline() time.Time {
 		return deadline
 	}
 	if r.referenceCount == 0 && !hasSubscribers {
-		deadline = timing.GetEarlier(deadline, timing.GetLater(r.heldUntil, r.lingersUntil))
+		deadline = timing.GetEarlier(deadline, r.heldUntil)
 	}
 	return timing.GetEarlier(deadline, r.upstream.computeIdleDeadline(!r.cache.isEmpty()))
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 )
 
 func TestTicksVisitAHealthyReplicaOncePerSegment(t *testing.T) {
@@ -42,6 +44,34 @@ func TestRemovedReplicaLeavesTheDeadlineTable(t *testing.T) {
 		r.ReleaseReference()
 		time.Sleep(lingerDuration + time.Second)
 		r.GetProvenSnapshot(time.Now())
-		assertEqual(t, "deadlines", c.hubs["a"].checkDeadlines.countKeys(), 0)
+		due, otherCount := c.hubs["a"].checkDeadlines.listExpired(time.Now())
+		assertEqual(t, "deadlines", len(due)+otherCount, 0)
+	})
+}
+
+func TestReportsFollowTheStateWithoutAVisit(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.hubs["e"].HoldReplica(c.getLocation(), nil, 6003*time.Millisecond)
+		_, _, leaf := c.startTree()
+		compareReports := func(duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(17 * time.Millisecond) {
+				synctest.Wait()
+				for id, hub := range c.hubs {
+					actual := append(hub.ListReplicas(), placement.ReplicaReport{})[0]
+					var expected placement.ReplicaReport
+					if value, found := hub.replicas.Load(cluster.ReplicaKey(testStream)); found {
+						r := value.(*Replica)
+						r.mu.Lock() // releaseLock would repair the report.
+						expected = r.buildReport(time.Now())
+						r.mu.Unlock()
+					}
+					assertEqual(t, "report of "+string(id), actual, expected)
+				}
+			}
+		}
+		compareReports(2 * time.Second)
+		c.network.isolateServer("a")
+		leaf.ReleaseReference()
+		compareReports(5 * time.Second)
 	})
 }

@@ -95,33 +95,5 @@ func (h *Hub) SetDraining(key cluster.ReplicaKey, draining bool) {
 	})
 }
 
-// ListReplicas returns the state of every replica that is in use, without viewer counts. Only an
-// origin has Depth 0.
-func (h *Hub) ListReplicas() []placement.ReplicaReport {
-	reports := make([]placement.ReplicaReport, 0, h.checkDeadlines.countKeys())
-	now := time.Now()
-	h.visitReplicas(func(r *Replica) {
-		if !r.isStarted() || !r.isOrigin && !r.isInUse(now) || r.isSuperseded() {
-			return
-		}
-		depth := len(r.upstream.ancestors)
-		if depth == 0 && !r.isOrigin {
-			depth = maxDepth
-		}
-		reports = append(reports, placement.ReplicaReport{
-			Stream:          string(r.key),
-			Source:          r.upstream.source,
-			Depth:           depth,
-			SubscriberCount: r.subscribers.getCount(),
-			Current:         !r.cache.isEmpty() && now.Sub(r.getProofTime()) <= reportedCurrentAge,
-			Draining:        r.IsDraining(),
-			IsLate:          r.upstream.isLate,
-			Reason:          r.getReason(),
-			StartedAtMillis: r.startedAt.UnixMilli(),
-		})
-	})
-	return reports
-}
-
 // GetCopyBps returns the sum of the declared bitrates of all subscriptions by other servers.
 func (h *Hub) GetCopyBps() int64 { return h.copyBps.Load() }

@@ -30,12 +30,6 @@ func (t *deadlineTable[Key]) removeKey(key Key) {
 	delete(t.offsets, key)
 }
 
-func (t *deadlineTable[Key]) countKeys() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.offsets)
-}
-
 // listExpired returns the keys whose deadline is not after instant, which stay in the table, and the number of the others.
 func (t *deadlineTable[Key]) listExpired(instant time.Time) (expired []Key, otherCount int) {
 	limit := instant.Sub(t.origin)

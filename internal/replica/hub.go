@@ -16,6 +16,7 @@ import (
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/host/suspension"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer"
@@ -81,6 +82,7 @@ type Hub struct {
 	copyBps       atomic.Int64
 	warmer        gatewayWarmer
 	silence       peerSilence
+	reports       reportTable
 	queueDelay    delayEstimator
 
 	probeLimiter   *rate.Limiter
@@ -109,6 +111,7 @@ func New(options Options) *Hub {
 		},
 	}
 	h.queueDelay.samples = make(map[*link]delaySample)
+	h.reports.byReplica = make(map[*Replica]placement.ReplicaReport)
 	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})

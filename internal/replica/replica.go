@@ -88,7 +88,8 @@ type Replica struct {
 	location              cluster.StreamLocation
 	measured              segment.Renditions
 	removed               bool
-	checkDeadline         time.Time // That in Hub.checkDeadlines.
+	checkDeadline         time.Time               // That in Hub.checkDeadlines.
+	report                placement.ReplicaReport // That in Hub.reports.
 
 	startedAt      time.Time
 	reason         placement.ReplicaReason // "" unless a command or a subscriber has started the replica.

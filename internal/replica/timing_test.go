@@ -16,7 +16,7 @@ func TestTimingsKeepTheirInequalities(t *testing.T) {
 		"a heartbeat precedes the first probe":                        {Shorter: heartbeatInterval + tickInterval + batchDelay, Longer: probedSilence},
 		"a batched proof precedes the first probe":                    {Shorter: maxStatusInterval + batchDelay, Longer: probedSilence},
 		"a batched proof keeps a replica current":                     {Shorter: maxReplacedProofAge + timeouts.PathAllowance, Longer: min(minProbeAge, reportedCurrentAge)},
-		"a tick visits a replica before its proof is outdated":        {Shorter: silenceTimeout, Longer: minProbeAge},
+		"a tick visits a replica before its proof is outdated":        {Shorter: silenceTimeout, Longer: min(minProbeAge, reportedCurrentAge)},
 		"a source misses two heartbeats before it is replaced":        {Shorter: 2 * heartbeatInterval, Longer: silenceTimeout},
 		"a probe is answered before the source is replaced":           {Shorter: probedSilence + timeouts.PathAllowance, Longer: silenceTimeout},
 		"a healthy replica is not probed for its proof's age":         {Shorter: timeouts.ProofInterval + 2*timeouts.PathAllowance, Longer: minProbeAge},
