@@ -151,7 +151,17 @@ func (q *workerQueue) reserveStart() (isReserved bool) {
 	return isReserved
 }
 
+// growWorkerStack gives its goroutine the stack of a delivery while that has few frames to copy. In a
+// failure, many handlers block, and each needs a new worker. index must be 0.
+//
+//go:noinline
+func growWorkerStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}
+
 func (q *workerQueue) runWorker() {
+	growWorkerStack(0)
 	reused := exchanges.Get().(*exchange)
 	defer exchanges.Put(reused)
 	for isNeeded := true; isNeeded; isNeeded = q.poller.waitForEvents() || q.waitUntilNeeded() {
