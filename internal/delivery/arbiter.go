@@ -115,13 +115,7 @@ func (s *Service) registerSlot(registered *slot) {
 }
 
 // repeatRegistrations keeps the records from expiring, and covers lost messages and changes of the roster.
-func (s *Service) repeatRegistrations() {
-	var slots []*slot
-	for _, value := range s.slots.slots.Range {
-		slots = append(slots, value.(*slot))
-	}
-	s.sendRegistrations(slots...)
-}
+func (s *Service) repeatRegistrations() { s.sendRegistrations(s.slots.listSlots()...) }
 
 func (s *Service) sendRegistrations(slots ...*slot) {
 	roster, batches := s.options.Roster.GetRoster(), map[cluster.NodeID][]*deliverypb.Registration{}

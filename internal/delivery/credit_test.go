@@ -48,9 +48,9 @@ func TestViewerWithOneRequestAtATimeIsNeverRefusedForCredit(t *testing.T) {
 
 // addOpenRequests records count requests that never end on each slot of server a.
 func (f *fixture) addOpenRequests(count int) {
-	for _, value := range f.servers["a"].slots.slots.Range {
+	for _, shared := range f.servers["a"].slots.listSlots() {
 		for range count {
-			value.(*slot).applyUpdate(func(shared *slot) { shared.lease.BeginRequest(time.Now()) })
+			shared.applyUpdate(func(shared *slot) { shared.lease.BeginRequest(time.Now()) })
 		}
 	}
 }

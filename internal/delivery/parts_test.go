@@ -468,8 +468,8 @@ func TestViewerThatCatchesUpOnAFullLinkHearsFromItsServerInTime(t *testing.T) {
 		time.Sleep(maxPartDelay)
 		// A backlog has used the viewer's allowance, and other viewers leave no spare capacity.
 		server := f.servers["a"]
-		for _, served := range server.slots.slots.Range {
-			served.(*slot).applyUpdate(func(served *slot) { served.allowance.ChargeBody(time.Now(), 3*shapedSegmentSize/2, shapedBitrateBps) })
+		for _, served := range server.slots.listSlots() {
+			served.applyUpdate(func(served *slot) { served.allowance.ChargeBody(time.Now(), 3*shapedSegmentSize/2, shapedBitrateBps) })
 		}
 		server.options.Scheduler.ChargeBytes(2 * 100 * shapedBitrateBps / 8)
 		f.saveParts(3*partCount - 1)

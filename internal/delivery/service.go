@@ -120,6 +120,7 @@ func New(options Options) *Service {
 	service.slots = &slotTable{
 		options: &service.options, sampledAt: time.Now(), budget: admission.NewBudget(options.Self.CapacityBps),
 		addresses: admission.AddressTable{}, audiences: map[cluster.ReplicaKey]*audience{}, forwards: map[uint64]forward{},
+		slotIndex:     slotIndex{byViewerID: map[uint64]*slot{}},
 		releasedSlots: map[uint64]releasedSlot{},
 		absences:      map[uint64]absence{},
 	}

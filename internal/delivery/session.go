@@ -132,6 +132,7 @@ func (s *Session) attachSlot(candidate *slot) (isAttached bool) {
 // beginRequest requires exclusive access to attached.
 func (s *Session) beginRequest(attached *slot) {
 	s.slot, s.audience, s.otherRequestCount, attached.region = attached, attached.audience, attached.lease.GetRequestCount(), s.getRegion()
+	s.shareNames(attached.stream)
 	if s.isReservation {
 		attached.lease.BeginReservation()
 	} else {
@@ -148,6 +149,17 @@ func (s *Session) beginRequest(attached *slot) {
 		if s.Policy.KeepsToken && attached.firstServer == "" {
 			attached.firstServer = s.service.options.Self.ID
 		}
+	}
+}
+
+// shareNames replaces names that the request has brought by equal ones that all viewers share. After a hold, its own have
+// left the CPU's caches.
+func (s *Session) shareNames(stream string) {
+	if s.Stream = stream; s.claims.Stream == stream {
+		s.claims.Stream = stream
+	}
+	if self := s.service.options.Self.ID; s.claims.Server == self {
+		s.claims.Server = self
 	}
 }
 
@@ -175,10 +187,13 @@ func (s *Session) isResume() bool { return !s.hasSlot && s.kind == placement.Vie
 
 // getRegion returns the viewer's region if a member has it, and otherwise this server's.
 func (s *Session) getRegion() string {
-	if _, isKnown := s.service.options.Roster.GetRoster().GetCoordinates(s.Region); isKnown {
-		return s.Region
+	ownRegion := s.service.options.Self.Region
+	if s.Region != "" && s.Region != ownRegion {
+		if _, isKnown := s.service.options.Roster.GetRoster().GetCoordinates(s.Region); isKnown {
+			return s.Region
+		}
 	}
-	return s.service.options.Self.Region
+	return ownRegion
 }
 
 // getHoldDeadline returns when every wait of the request ends.

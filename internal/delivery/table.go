@@ -15,10 +15,10 @@ import (
 // slotTable is the admission state of a server. Its methods do not block.
 type slotTable struct {
 	options *Options
-	// slots maps a viewer ID to its *slot. A request of an admitted viewer reads it without mu.
-	slots sync.Map
+	// A request of an admitted viewer reads slotIndex without mu.
+	slotIndex
 
-	mu            sync.Mutex // Guards the fields below, and changes to slots.
+	mu            sync.Mutex // Guards the fields below, and changes to slotIndex.
 	sampledAt     time.Time  // Of the last maintenance.
 	budget        *admission.Budget
 	addresses     admission.AddressTable
@@ -26,13 +26,6 @@ type slotTable struct {
 	forwards      map[uint64]forward      // By viewer ID.
 	releasedSlots map[uint64]releasedSlot // By viewer ID.
 	absences      map[uint64]absence      // By viewer ID.
-}
-
-// getSlot returns nil if the viewer has no slot.
-func (t *slotTable) getSlot(viewerID uint64) *slot {
-	value, _ := t.slots.Load(viewerID)
-	found, _ := value.(*slot)
-	return found
 }
 
 // updateSlot calls update with t.mu and the lock of the viewer's slot held, if it has a slot.
@@ -72,7 +65,7 @@ func (t *slotTable) insertSlot(session *Session, source *replica.Replica) error 
 		return nil
 	}
 	inserted := &slot{
-		viewerID: session.claims.ViewerID, stream: session.Stream, audience: joined, address: session.address,
+		viewerID: session.claims.ViewerID, stream: joined.stream, audience: joined, address: session.address,
 		bitrateBps: joined.computeReservedBitrate(), createdAt: time.Now(), enteredAt: session.enteredAt,
 	}
 	inserted.grantedBps = min(joined.getDeclaredBitrate(), inserted.bitrateBps)
@@ -169,7 +162,7 @@ func (t *slotTable) linkSlot(linked *slot) {
 	linked.audience.slots[linked] = struct{}{}
 	linked.setWatchingState(true, linked.hasVideo)
 	t.addresses.AddUsage(linked.address, 1, linked.bitrateBps)
-	t.slots.Store(linked.viewerID, linked)
+	t.storeSlot(linked)
 }
 
 // exceedsAddressShare reports whether addedBps fits the server, but not the share of address.
@@ -183,7 +176,7 @@ func (t *slotTable) removeSlot(removed *slot) {
 	t.cancelSwitch(removed)
 	t.unlinkSlot(removed)
 	t.budget.ReleaseViewer(removed.bitrateBps)
-	t.slots.Delete(removed.viewerID)
+	t.deleteSlot(removed.viewerID)
 }
 
 func (t *slotTable) unlinkSlot(removed *slot) {

@@ -55,8 +55,8 @@ func TestViewerSecondsEndWithTheViewersLastRequest(t *testing.T) {
 					f.saveSegment(testStream, testBitrateBps)
 					link = f.expectSegment(link, number, "").next
 				}
-				for _, watched := range table.slots.Range {
-					test.continueViewing(f, link, watched.(*slot))
+				for _, watched := range table.listSlots() {
+					test.continueViewing(f, link, watched)
 				}
 				time.Sleep(2 * timeouts.SlotLease)
 				if report, err := meter.ReadMinute(start); math.Abs(report.Totals[testStream].ViewerSeconds-test.expectedSeconds) > 0.1 {

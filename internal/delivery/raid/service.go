@@ -52,8 +52,11 @@ type Notice api.Raid
 // arrives after its switch stays, which also ends a cycle of raids.
 func (s *Service) GetNotice(stream string, viewerID uint64, enteredAt time.Time) Notice {
 	raid, found := s.getRaids()[stream]
+	if !found {
+		return Notice{}
+	}
 	raid.SwitchAt = raid.SwitchAt.Add(raid.ComputeSwitchOffset(viewerID))
-	if !found || !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) || !s.isConfirmed() {
+	if !enteredAt.Before(raid.SwitchAt) || !isActive(raid, time.Now()) || !s.isConfirmed() {
 		return Notice{}
 	}
 	if target, found := s.prefetches.Load(cluster.FormatReplicaKey(raid.To, "")); found && target.(*prefetch).isUnavailable(time.Now()) {

@@ -26,7 +26,7 @@ type connection struct {
 	estimateGuard *congestion.EstimateGuard
 	// ctx ends with the connection, and if the poller has it, when the peer disconnects.
 	ctx         context.Context
-	cancel      context.CancelFunc
+	ownContext  connectionContext // ctx refers to it.
 	events      connectionEvents
 	nextInQueue *connection
 	bodyWatch   bodyWatch
@@ -52,14 +52,6 @@ type connection struct {
 	framing          *framingScanner // Of a connection that net/http has adopted.
 }
 
-type connectionKey struct{}
-
-// getConnection returns the connection of the request with ctx, or nil for a request of another server.
-func getConnection(ctx context.Context) *connection {
-	c, _ := ctx.Value(connectionKey{}).(*connection)
-	return c
-}
-
 // IsFirstRequest reports whether the request with ctx has needed a new connection. It is true for a request of another
 // server. Only the request's handler may call it.
 func IsFirstRequest(ctx context.Context) bool {
@@ -75,9 +67,8 @@ func (s *server) newConnection(socket net.Conn) *connection {
 	} else {
 		c.Conn = newPlainConn(socket, s.pipes)
 	}
-	// httputil.ReverseProxy aborts a broken response only if the context names a server.
-	ctx := context.WithValue(context.Background(), http.ServerContextKey, &s.standard.Server)
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, connectionKey{}, c))
+	c.ctx, c.ownContext.connection = &c.ownContext, c
+	c.ownContext.Context, c.ownContext.cancelWrapped = context.WithCancel(context.Background())
 	s.open.Add(1)
 	return c
 }
@@ -123,7 +114,7 @@ func (c *connection) callHandler(writer http.ResponseWriter, request *http.Reque
 
 // cancelConnection ends c.ctx, and gives a parked connection to a worker.
 func (c *connection) cancelConnection() {
-	c.cancel()
+	c.ownContext.cancelContext()
 	c.signalEvents(eventEnd)
 }
 
@@ -161,7 +152,7 @@ func (c *connection) Close() (err error) {
 func (c *connection) closeSocket() error {
 	c.bodyWatch.finishBody()
 	err := c.Conn.Close()
-	c.cancel()
+	c.ownContext.cancelContext()
 	c.server.workers.poller.removeConnection(c)
 	c.server.Connections.setState(c, stateClosed)
 	c.server.open.Done()
