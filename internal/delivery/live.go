@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
@@ -46,18 +47,39 @@ type poll struct {
 	// missingNumber is the newest number if that is a gap, and otherwise 0.
 	missingNumber uint64
 	streamed      streamedBody
-	// linkValue and timeoutValue save the allocation of two header values.
-	linkValue, timeoutValue [1]string
+	// headerValues saves an allocation for the Link and the timeout. The header may outlast the poll.
+	headerValues []string
+	// isObserver is true once the connection may call RecordTransfer, which it does after the request has ended.
+	isObserver bool
+}
+
+// polls has zeroed ones. They would otherwise be most of a server's garbage.
+var polls = sync.Pool{New: func() any { return new(poll) }}
+
+// releasePoll is the last use of p.
+func (p *poll) releasePoll() {
+	if !p.isObserver {
+		*p = poll{}
+		polls.Put(p)
+	}
+}
+
+// watchBody is httpserver.WatchBody for an observer that is nil, or refers to p.
+func (p *poll) watchBody(ctx context.Context, size int, deadline time.Time, observer httpserver.BodyObserver) {
+	p.isObserver = p.isObserver || observer != nil
+	httpserver.WatchBody(ctx, size, deadline, observer)
 }
 
 func (s *Service) handleLive(writer http.ResponseWriter, request *http.Request) {
 	query, err := parseLiveQuery(request)
-	p := &poll{Session: s.newSession(query), requestURL: request.URL, report: api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))}
+	p := polls.Get().(*poll)
+	p.Session, p.requestURL, p.report = s.newSession(query), request.URL, api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))
 	if err == nil {
 		err = p.openPoll(request)
 	}
 	if err != nil {
 		p.writeFailure(request.Context(), writer, err)
+		p.releasePoll()
 		return
 	}
 	p.ContinueRequest(request.Context(), writer)
@@ -126,9 +148,12 @@ func (p *poll) ContinueRequest(ctx context.Context, writer http.ResponseWriter) 
 		httpserver.SuspendRequest(ctx, writer, p, func(resumer httpserver.Resumer) {
 			scheduler.StartWait(&p.waiter, resumer, wait)
 		})
-	} else if err != nil {
+		return
+	}
+	if err != nil {
 		p.writeFailure(ctx, writer, err)
 	}
+	p.releasePoll()
 }
 
 // sendNext returns a wait or an error only if it has sent nothing. Without a wait it closes the Session.
@@ -249,8 +274,8 @@ func (p *poll) commitResponse(header http.Header, sent *segment.Info) {
 		next.parts.offset = 0
 	}
 	link := next.appendURL(append(make([]byte, 0, 256), '<'), p.service.options.Self.PublicURL)
-	p.linkValue[0] = string(append(link, `>; rel="next"`...))
-	header["Link"] = p.linkValue[:]
+	p.headerValues = []string{string(append(link, `>; rel="next"`...)), ""}
+	header["Link"] = p.headerValues[:1:1]
 	p.setStandbyHeader(header)
 	p.setRenditionHeaders(header, sent != nil)
 }
@@ -272,17 +297,17 @@ func (p *poll) setRenditionHeaders(header http.Header, hasBody bool) {
 	}
 }
 
-// startDeadline tells the client and the connection when the body, which starts by startAt, must end.
+// startDeadline tells the client and the connection when the body, which starts by startAt, must end. It follows commitResponse.
 func (p *poll) startDeadline(ctx context.Context, header http.Header, startAt time.Time) {
 	deadline := p.choice.ComputeBodyDeadline(startAt)
 	now := time.Now()
-	p.timeoutValue[0] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
-	header[api.HeaderBodyTimeout] = p.timeoutValue[:]
+	p.headerValues[1] = strconv.FormatInt(max(deadline.Sub(now).Milliseconds(), 0), 10)
+	header[api.HeaderBodyTimeout] = p.headerValues[1:]
 	var observer httpserver.BodyObserver
 	if p.report.Size == 0 || p.needsMeasurement {
 		observer = p
 	}
-	httpserver.WatchBody(ctx, len(p.body.Body), deadline, observer)
+	p.watchBody(ctx, len(p.body.Body), deadline, observer)
 	if !p.isFirst {
 		p.service.metrics.segmentAge.Observe(now.Sub(p.body.SavedAt).Seconds())
 	}

@@ -179,7 +179,7 @@ func (p *poll) streamParts(ctx context.Context, writer http.ResponseWriter) (wai
 		if err := p.writePart(ctx, writer, info, whole, pending); err != nil && ctx.Err() == nil {
 			// The error is sticky, so the response gets no last chunk. The watch resets the connection.
 			p.service.metrics.failedDeliveries.Inc()
-			httpserver.WatchBody(ctx, body.offset-p.parts.offset, time.Now(), streamedObserver{p})
+			p.watchBody(ctx, body.offset-p.parts.offset, time.Now(), streamedObserver{p})
 			return wait
 		} else if err == nil && whole != nil {
 			writer.Header()[http.TrailerPrefix+api.HeaderDigest] = []string{api.FormatDigest(whole.Digest)}
@@ -261,7 +261,7 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 				// A reset for this server's own delay would only add a handshake to its load.
 				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))
 				p.body = whole
-				httpserver.WatchBody(ctx, len(whole.Body)-p.parts.offset, deadline, streamedObserver{p})
+				p.watchBody(ctx, len(whole.Body)-p.parts.offset, deadline, streamedObserver{p})
 			}
 			return chunkDeadline
 		}
