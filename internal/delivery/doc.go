@@ -39,7 +39,7 @@
 // ResumeAllowance for its handshake (getReplicaDeadline). Package egress keeps each pause of a body below
 // HeaderDeadline.
 //
-// A slot's first response names three standby servers. A later response names them again when they may have changed.
+// A slot's first response names three standby servers. A later response names them again when they have changed.
 //
 // # Resets of late bodies
 //

@@ -21,8 +21,6 @@ type slot struct {
 	// enteredAt is when the viewer joined the stream or switched to it, or zero if it has resumed here.
 	enteredAt time.Time
 
-	// standbyPlan has determined the standby servers that the viewer knows.
-	standbyPlan atomic.Pointer[standbyPlan]
 	// mayBeAhead is true from a redirect by a stale replica until the viewer is served here again.
 	mayBeAhead atomic.Bool
 
@@ -61,6 +59,8 @@ type slot struct {
 	// formerServer has reserved this slot for a move, and keeps the viewer's until the next CommitSlot.
 	formerServer cluster.NodeID
 	departure    departure
+	// standbyValues names the standby servers that the viewer knows, or is nil.
+	standbyValues *[]string
 	// rank is that of a rankedSlot, or 0 until the slot is committed.
 	rank uint64
 	// firstServer is set for an HLS player. Its forward always names the server that has the slot.
