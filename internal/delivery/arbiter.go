@@ -119,13 +119,18 @@ func (s *Service) repeatRegistrations() { s.sendRegistrations(s.slots.listSlots(
 
 func (s *Service) sendRegistrations(slots ...*slot) {
 	roster, batches := s.options.Roster.GetRoster(), map[cluster.NodeID][]*deliverypb.Registration{}
+	arbitersByHome := map[uint64][]cluster.Member{} // Most viewers have joined at one server.
 	for _, registered := range slots {
 		encoded := &deliverypb.Registration{ViewerId: registered.viewerID}
 		registered.applyUpdate(func(registered *slot) { encoded.Rank = registered.rank })
 		if encoded.Rank == 0 {
 			continue
 		}
-		for _, member := range selectArbiters(roster, registered.viewerID) {
+		home := registered.viewerID & (regionMask | indexMask)
+		if arbitersByHome[home] == nil {
+			arbitersByHome[home] = selectArbiters(roster, home)
+		}
+		for _, member := range arbitersByHome[home] {
 			batches[member.ID] = append(batches[member.ID], encoded)
 		}
 	}

@@ -45,9 +45,10 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 		declaredBps, meanBps, reservedBps := watching.getDeclaredBitrate(), watching.computeMeanBitrate(), watching.computeReservedBitrate()
 		requiredBps := watching.computeRequiredBitrate()
 		watching.sampledViewerCount.Store(int32(len(watching.slots)))
+		watched := table.newWatchTimeSum(now, watching.stream)
 		for visited := range watching.slots {
 			visited.mu.Lock()
-			table.countWatchTime(now, visited)
+			table.countWatchTime(&watched, visited)
 			if table.removeIfExpired(now, visited) {
 				s.metrics.expiredSlots.Inc()
 			} else if visited.lease.IsMoving(now) {
@@ -67,6 +68,7 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 			moves.addSlot(now, visited)
 			visited.mu.Unlock()
 		}
+		watched.flushSum()
 		liveBps += int64(len(watching.slots)) * declaredBps
 	}
 	table.sampledAt = now

@@ -181,7 +181,9 @@ func (t *slotTable) removeSlot(removed *slot) {
 
 func (t *slotTable) unlinkSlot(removed *slot) {
 	removed.isRemoved = true
-	t.countWatchTime(time.Now(), removed)
+	watched := t.newWatchTimeSum(time.Now(), removed.stream)
+	t.countWatchTime(&watched, removed)
+	watched.flushSum()
 	t.endArrival(removed)
 	t.addresses.AddUsage(removed.address, -1, -removed.bitrateBps)
 	delete(removed.audience.slots, removed)

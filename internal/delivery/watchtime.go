@@ -5,6 +5,7 @@ import (
 
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/usage"
 )
 
 // maxMaintenanceGap is the time without a maintenance from which the server counts as paused.
@@ -24,9 +25,42 @@ func (w *watchTime) recordVideo(now time.Time) {
 	}
 }
 
-// countWatchTime adds the viewer-seconds of counted up to its latest request. It requires t.mu and counted.mu.
-func (t *slotTable) countWatchTime(now time.Time, counted *slot) {
-	watched := &counted.watchTime
+// watchTimeSum adds the viewer-seconds of one stream to meter, with one call for all periods within the current minute.
+type watchTimeSum struct {
+	meter  *usage.Meter
+	stream string
+	// minuteAge is the time from the start of the wall clock's minute to now.
+	now       time.Time
+	minuteAge time.Duration
+	total     time.Duration
+	count     int
+}
+
+func (t *slotTable) newWatchTimeSum(now time.Time, stream string) watchTimeSum {
+	return watchTimeSum{meter: t.options.Usage, stream: stream, now: now, minuteAge: now.Sub(now.Truncate(time.Minute))}
+}
+
+func (s *watchTimeSum) addPeriod(start, end time.Time) {
+	switch duration := end.Sub(start); {
+	case duration <= 0:
+	case s.now.Sub(start) > s.minuteAge || end.After(s.now):
+		s.meter.CountViewers(s.stream, 1, start, end)
+	default:
+		s.total += duration
+		s.count++
+	}
+}
+
+// flushSum is the last use of s.
+func (s *watchTimeSum) flushSum() {
+	if s.count > 0 {
+		s.meter.CountViewers(s.stream, s.count, s.now.Add(-s.total/time.Duration(s.count)), s.now)
+	}
+}
+
+// countWatchTime adds the viewer-seconds of counted up to its latest request to sum. It requires t.mu and counted.mu.
+func (t *slotTable) countWatchTime(sum *watchTimeSum, counted *slot) {
+	now, watched := sum.now, &counted.watchTime
 	if watched.countedUntil.IsZero() {
 		return
 	}
@@ -38,7 +72,7 @@ func (t *slotTable) countWatchTime(now time.Time, counted *slot) {
 	if isPaused && presentAt.After(t.sampledAt) { // The viewer may have abandoned the requests that end after a pause.
 		presentAt = t.sampledAt
 	}
-	t.options.Usage.CountViewers(counted.stream, 1, watched.countedUntil, presentAt)
+	sum.addPeriod(watched.countedUntil, presentAt)
 	watched.countedUntil = timing.GetLater(watched.countedUntil, presentAt)
 	if isPaused || counted.mayBeAhead.Load() || isEnded && now.Sub(presentAt) > timeouts.SlotLease {
 		watched.countedUntil = time.Time{}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/timeouts"
@@ -65,4 +66,21 @@ func TestViewerSecondsEndWithTheViewersLastRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSumOfWatchTimesKeepsTheMinuteOfEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // Its clock starts at a whole minute.
+		meter, start := usage.NewMeter(t.TempDir(), slog.New(slog.DiscardHandler)), time.Now()
+		time.Sleep(63 * time.Second)
+		sum := (&slotTable{options: &Options{Usage: meter}}).newWatchTimeSum(time.Now(), testStream)
+		for _, period := range [][2]time.Duration{{58, 61}, {60, 63}, {61, 62}, {62, 61}, {59, 60}} {
+			sum.addPeriod(start.Add(period[0]*time.Second), start.Add(period[1]*time.Second))
+		}
+		sum.flushSum()
+		for index, expected := range []float64{3, 5} {
+			if report, err := meter.ReadMinute(start.Add(time.Duration(index) * time.Minute)); report.Totals[testStream].ViewerSeconds != expected {
+				t.Errorf("usage of minute %d = %+v, %v; expected %v viewer-seconds", index, report, err, expected)
+			}
+		}
+	})
 }
