@@ -41,13 +41,6 @@ type Delivery interface {
 	SetRestartReserveBps(reserveBps int64)
 }
 
-// sample is the state of the server at one instant. It is immutable.
-type sample struct {
-	load     placement.ServerLoad
-	replicas map[string]placement.ReplicaReport
-	replaced chan struct{} // Closed when a newer sample exists.
-}
-
 // reporter samples the server once for all directory nodes of its region.
 type reporter struct {
 	*Agent
@@ -122,34 +115,15 @@ func (r *reporter) getLoad() placement.ServerLoad {
 
 func (r *reporter) publishSample(load placement.ServerLoad) {
 	replicas, streamLoads := r.hub.ListReplicas(), r.delivery.ListStreamLoads()
-	next := &sample{load, make(map[string]placement.ReplicaReport, len(replicas)), make(chan struct{})}
-	for _, replica := range replicas {
+	for index := range replicas {
+		replica := &replicas[index]
 		streamLoad := streamLoads[replica.Stream]
 		replica.ViewerCount, replica.WaitingCount, replica.AdmittedCount = streamLoad.ViewerCount, streamLoad.WaitingCount, streamLoad.AdmittedCount
-		next.replicas[replica.Stream] = replica
 	}
-	if previous := r.newestSample.Swap(next); previous != nil {
+	previous := r.newestSample.Load()
+	if r.newestSample.Store(newSample(r.options.Self.ID, load, replicas, previous)); previous != nil {
 		close(previous.replaced)
 	}
-}
-
-// buildReport returns the changes from previous to s, or a complete report if previous is nil.
-func (s *sample) buildReport(server cluster.NodeID, previous *sample) *placement.ServerReport {
-	report := &placement.ServerReport{Server: server, Load: s.load, Complete: previous == nil}
-	if previous == nil {
-		previous = &sample{}
-	}
-	for stream, replica := range s.replicas {
-		if previous.replicas[stream] != replica {
-			report.Replicas = append(report.Replicas, replica)
-		}
-	}
-	for stream := range previous.replicas {
-		if _, found := s.replicas[stream]; !found {
-			report.RemovedStreams = append(report.RemovedStreams, stream)
-		}
-	}
-	return report
 }
 
 func (r *reporter) maintainSession(ctx context.Context, directory cluster.Member) {
@@ -214,7 +188,7 @@ func (r *reporter) sendReports(ctx context.Context, session directorypb.Director
 			continue
 		}
 		if newest := r.newestSample.Load(); newest != sent {
-			if session.Send(wire.EncodeReport(newest.buildReport(r.options.Self.ID, sent))) != nil {
+			if session.Send(newest.getReport(sent)) != nil {
 				return // Recv reports the same failure.
 			}
 			sent = newest
