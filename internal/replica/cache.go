@@ -27,6 +27,9 @@ type segmentCache struct {
 
 type retainedSegment struct {
 	*segment.Segment
+	// These copies of its fields spare each proof and each insertion a read of cold memory.
+	Number    uint64
+	IsGap     bool
 	expiresAt time.Time
 }
 
@@ -106,7 +109,7 @@ func (c *segmentCache) insertSegment(added *segment.Segment, now time.Time) (isI
 	}
 	isNewest = index == len(c.segments)
 	expiresAt := timing.GetLater(added.SavedAt.Add(retentionDuration), now.Add(minRetentionDuration))
-	c.segments = slices.Insert(c.segments, index, retainedSegment{added, expiresAt})
+	c.segments = slices.Insert(c.segments, index, retainedSegment{added, added.Number, added.IsGap, expiresAt})
 	c.countPrecedingGaps()
 	c.expireSegments(now)
 	if isNewest {
@@ -117,6 +120,9 @@ func (c *segmentCache) insertSegment(added *segment.Segment, now time.Time) (isI
 
 // countPrecedingGaps raises each PrecedingGapCount by the retained gaps, so that the knowledge of a gap outlasts it.
 func (c *segmentCache) countPrecedingGaps() {
+	if !slices.ContainsFunc(c.segments, func(retained retainedSegment) bool { return retained.IsGap }) {
+		return
+	}
 	for index := range c.segments {
 		later := &c.segments[index]
 		previousIndex, found := c.findSegment(later.GetPreviousContentNumber())

@@ -25,17 +25,13 @@ type status struct {
 
 func (r *Replica) encodeStatus(to *link, withRoute bool) *replicapb.Status {
 	anchor := to.getAnchor()
-	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream), Lease: r.hub.encodeLease(r.stream, anchor)}
-	if anchor.clockID != 0 && !r.cache.proof.ValidAt.IsZero() {
-		encoded.Proof = &replicapb.Proof{
-			NewestNumber: r.cache.proof.NewestNumber,
-			Ended:        r.cache.proof.Ended,
-			IsFinal:      r.cache.proof.IsFinal,
-			IsStarting:   r.cache.proof.IsStarting,
-			IsExpired:    r.cache.proof.IsExpired,
-			Epoch:        r.cache.proof.Epoch,
-			ValidAt:      anchor.convertTime(r.getProofTime()),
-		}
+	encoded := &replicapb.Status{Takedown: r.hub.getTakedown(r.stream)}
+	r.hub.encodeLease(encoded, r.stream, anchor)
+	if proof := &r.cache.proof; anchor.clockID != 0 && !proof.ValidAt.IsZero() {
+		encoded.HasProof, encoded.ValidAt = true, anchor.convertTime(r.getProofTime())
+		encoded.NewestNumber, encoded.Epoch = proof.NewestNumber, proof.Epoch
+		encoded.Ended, encoded.IsFinal = proof.Ended, proof.IsFinal
+		encoded.IsStarting, encoded.IsExpired = proof.IsStarting, proof.IsExpired
 	}
 	if withRoute {
 		encoded.Route = encodeLocation(r.location)
@@ -87,20 +83,20 @@ func (h *Hub) decodeStatus(
 	from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time,
 ) status {
 	decoded := status{isSenderSaturated: batch.Saturated}
-	if proof := encoded.GetProof(); proof != nil && batch.ReceiverClockId == h.clock.id {
-		decoded.hasProof, decoded.isProofEarly = true, proof.ValidAt > h.clock.getReading(now)
+	if encoded.GetHasProof() && batch.ReceiverClockId == h.clock.id {
+		decoded.hasProof, decoded.isProofEarly = true, encoded.ValidAt > h.clock.getReading(now)
 		if decoded.isProofEarly {
 			h.clock.suspensions.ConfirmStep()
 			h.getLink(from).replacePeerAnchor(now)
 		}
 		decoded.proof = segment.Proof{
-			NewestNumber: proof.NewestNumber,
-			Ended:        proof.Ended,
-			IsFinal:      proof.IsFinal,
-			IsStarting:   proof.IsStarting,
-			IsExpired:    proof.IsExpired,
-			Epoch:        proof.Epoch,
-			ValidAt:      h.clock.decodeReading(proof.ValidAt, now),
+			NewestNumber: encoded.NewestNumber,
+			Ended:        encoded.Ended,
+			IsFinal:      encoded.IsFinal,
+			IsStarting:   encoded.IsStarting,
+			IsExpired:    encoded.IsExpired,
+			Epoch:        encoded.Epoch,
+			ValidAt:      h.clock.decodeReading(encoded.ValidAt, now),
 		}
 	}
 	if route := encoded.GetRoute(); route != nil {

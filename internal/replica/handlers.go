@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -29,21 +28,35 @@ func (h controlHandler) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	}
 	h.recordPeerMessage(from)
 	h.getLink(from).recordBatch(batch, now)
+	for _, routine := range batch.RoutineStatuses {
+		h.handleStatusMessage(from, cluster.ReplicaKey(routine.Stream), routine, batch, now)
+	}
 	for _, control := range batch.Controls {
 		h.handleControl(from, control, batch, now)
 	}
 }
 
-func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
-	key := cluster.ReplicaKey(control.Stream)
-	encoded := cmp.Or(control.GetStatus(), control.GetProbeReply())
+// applyAccess applies the takedown and the lease of a status. The caller holds no replica's lock.
+func (h *Hub) applyAccess(key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) {
 	stream, _ := cluster.SplitReplicaKey(key)
 	if takedown := encoded.GetTakedown(); takedown != nil {
 		h.ApplyTakedown(stream, takedown.Epoch, takedown.LastNumber)
 	}
-	if lease := encoded.GetLease(); lease != nil && batch.ReceiverClockId == h.clock.id {
-		h.addLease(stream, lease, now)
+	if encoded.GetHasLease() && batch.ReceiverClockId == h.clock.id {
+		h.addLease(stream, encoded, now)
 	}
+}
+
+func (h *Hub) handleStatusMessage(from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) {
+	h.applyAccess(key, encoded, batch, now)
+	// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
+	r := h.lockReplica(key)
+	defer r.releaseLock()
+	r.handleStatus(from, h.decodeStatus(from, key, encoded, batch, now), now)
+}
+
+func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Control, batch *replicapb.Batch, now time.Time) {
+	key := cluster.ReplicaKey(control.Stream)
 	switch kind := control.Kind.(type) {
 	case *replicapb.Control_SubscribeAfter:
 		r := h.lockReplica(key)
@@ -57,10 +70,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 	case *replicapb.Control_Reject:
 		h.updateReplica(key, func(r *Replica) { r.failSource(from, reasonRejected, now) })
 	case *replicapb.Control_Status:
-		// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
-		r := h.lockReplica(key)
-		defer r.releaseLock()
-		r.handleStatus(from, h.decodeStatus(from, key, kind.Status, batch, now), now)
+		h.handleStatusMessage(from, key, kind.Status, batch, now)
 	case *replicapb.Control_Probe:
 		h.handleProbe(from, key, control.Relay != nil)
 	case *replicapb.Control_NewestQuery:
@@ -72,6 +82,7 @@ func (h controlHandler) handleControl(from cluster.NodeID, control *replicapb.Co
 	case *replicapb.Control_Prefetch:
 		h.updateReplica(key, func(r *Replica) { r.handlePrefetch(from) })
 	case *replicapb.Control_ProbeReply:
+		h.applyAccess(key, kind.ProbeReply, batch, now)
 		received := h.decodeStatus(from, key, kind.ProbeReply, batch, now)
 		h.updateReplica(key, func(r *Replica) { r.handleProbeReply(from, received, now) })
 	case *replicapb.Control_FetchNumber:

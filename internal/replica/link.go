@@ -93,13 +93,14 @@ func (l *link) isConnected() bool { return l.getAnchor().clockID != 0 }
 func (l *link) recordBatch(batch *replicapb.Batch, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	isFirstReply := l.anchor.clockID == 0 && (!l.sentAt.IsZero() || len(batch.Controls) == 0)
+	hasContent := len(batch.Controls)+len(batch.RoutineStatuses) > 0
+	isFirstReply := l.anchor.clockID == 0 && (!l.sentAt.IsZero() || !hasContent)
 	if batch.ReplacesAnchor {
 		l.anchor = clockAnchor{}
 	}
 	l.anchor = l.anchor.selectTighter(clockAnchor{clockID: batch.SenderClockId, sentAt: batch.SentAt, receivedAt: now})
 	l.hub.queueDelay.addSample(l, delaySample{time.Duration(l.anchor.convertTime(now) - batch.SentAt), now})
-	if isFirstReply || !l.sentAt.IsZero() && len(batch.Controls) > 0 && now.Sub(l.sentAt) > anchorInterval {
+	if isFirstReply || !l.sentAt.IsZero() && hasContent && now.Sub(l.sentAt) > anchorInterval {
 		l.flushControls()
 	}
 }
@@ -149,7 +150,7 @@ func (l *link) replacePeerAnchor(now time.Time) {
 func (l *link) flushPendingControls() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.controls) > 0 {
+	if len(l.controls)+len(l.proofs.statuses) > 0 {
 		l.flushControls()
 	}
 }
@@ -162,11 +163,12 @@ func (l *link) flushControls() {
 		SentAt:          l.hub.clock.getReading(l.sentAt),
 		ReceiverClockId: l.anchor.clockID,
 		Controls:        l.controls,
+		RoutineStatuses: l.proofs.statuses,
 		Saturated:       l.hub.options.IsSaturated(),
 		ReplacesAnchor:  l.needsNewAnchor,
 	}
 	l.controls, l.needsNewAnchor = nil, false
-	l.resetProofBatch()
+	defer l.resetProofBatch() // SendMessage has then encoded the statuses.
 	if l.isFlushTimerRunning {
 		l.isFlushTimerRunning = false
 		l.flushTimer.Stop()

@@ -12,8 +12,9 @@ import (
 // link share one message, which leaves as soon as each has one, and otherwise before the earliest of their deadlines.
 // journal/cost-of-replicas.md has the measurements.
 
-// proofBatch is the routine proofs among the controls that a link has not sent yet.
+// proofBatch is the routine proofs that a link has not sent yet.
 type proofBatch struct {
+	statuses []*replicapb.Status
 	// sequence is the number of messages that the link has sent.
 	sequence uint64
 	// subscriptionCount is the number of subscriptions with a proof.
@@ -42,21 +43,23 @@ func (r *Replica) forwardProof(now time.Time) {
 		r.hub.clock.convertToLocalTime(s.sentProof.ValidAt).Add(maxReplacedProofAge))
 	s.statusSentAt, s.sentProof = now, r.cache.proof
 	for _, target := range s.byID {
-		target.link.addRoutineProof(target, r.encodeStatusControl(target.link, false), deadline, now)
+		encoded := r.encodeStatus(target.link, false)
+		encoded.Stream = string(r.key)
+		target.link.addRoutineProof(target, encoded, deadline, now)
 	}
 }
 
-// addRoutineProof sends control after all earlier ones, and by deadline or within batchDelay.
-func (l *link) addRoutineProof(target *subscriber, control *replicapb.Control, deadline, now time.Time) {
+// addRoutineProof sends encoded by deadline or within batchDelay.
+func (l *link) addRoutineProof(target *subscriber, encoded *replicapb.Status, deadline, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.controls = append(l.controls, control)
+	l.proofs.statuses = append(l.proofs.statuses, encoded)
 	if batch := &l.proofs; target.nextBatchSequence <= batch.sequence {
 		target.nextBatchSequence = batch.sequence + 1
 		batch.subscriptionCount++
 	}
 	switch {
-	case l.proofs.subscriptionCount >= int(l.subscriptionCount.Load()) || len(l.controls) >= maxBatchControls:
+	case l.proofs.subscriptionCount >= int(l.subscriptionCount.Load()) || len(l.proofs.statuses) >= maxBatchControls:
 		l.flushControls()
 	case deadline.Sub(now) < tickInterval:
 		l.startFlushTimer()
@@ -71,7 +74,8 @@ func (l *link) resetProofBatch() {
 	if !l.proofs.deadline.IsZero() {
 		l.hub.flushDeadlines.removeKey(l)
 	}
-	l.proofs = proofBatch{sequence: l.proofs.sequence + 1}
+	clear(l.proofs.statuses)
+	l.proofs = proofBatch{statuses: l.proofs.statuses[:0], sequence: l.proofs.sequence + 1}
 }
 
 // flushProofBatches sends the batches that cannot wait for the next tick.

@@ -90,11 +90,8 @@ func (r *Replica) sendStatus(now time.Time, withRoute, urgent bool) {
 }
 
 func (r *Replica) sendStatusTo(target *subscriber, withRoute, urgent bool) {
-	target.link.sendControl(r.encodeStatusControl(target.link, withRoute), urgent)
-}
-
-func (r *Replica) encodeStatusControl(to *link, withRoute bool) *replicapb.Control {
-	return &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Status{Status: r.encodeStatus(to, withRoute)}}
+	control := &replicapb.Control{Stream: string(r.key), Kind: &replicapb.Control_Status{Status: r.encodeStatus(target.link, withRoute)}}
+	target.link.sendControl(control, urgent)
 }
 
 // sendHeartbeat tells the subscribers that this replica is running although it has no new proof.

@@ -36,8 +36,10 @@ type Batch struct {
 	Saturated bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
 	// The sender's clock has fallen behind the receiver's anchor, so sent_at replaces that.
 	ReplacesAnchor bool `protobuf:"varint,6,opt,name=replaces_anchor,json=replacesAnchor,proto3" json:"replaces_anchor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each has the effect of a control with that status, and precedes the controls.
+	RoutineStatuses []*Status `protobuf:"bytes,7,rep,name=routine_statuses,json=routineStatuses,proto3" json:"routine_statuses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -110,6 +112,13 @@ func (x *Batch) GetReplacesAnchor() bool {
 		return x.ReplacesAnchor
 	}
 	return false
+}
+
+func (x *Batch) GetRoutineStatuses() []*Status {
+	if x != nil {
+		return x.RoutineStatuses
+	}
+	return nil
 }
 
 type Control struct {
@@ -576,16 +585,31 @@ func (x *Relay) GetFailedSource() string {
 	return ""
 }
 
+// Status has no nested message in the routine case, because each would cost an allocation at both ends.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent before the first proof. The sender holds the segment that it names.
-	Proof *Proof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Only in Batch.routine_statuses.
+	Stream string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Absent if unchanged.
 	Route *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// The stream's latest one, if the sender knows any.
 	Takedown *Takedown `protobuf:"bytes,3,opt,name=takedown,proto3" json:"takedown,omitempty"`
-	// The sender's, unless it has expired.
-	Lease         *Lease `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The sender's lease, unless it has expired.
+	HasLease bool `protobuf:"varint,4,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	// A lower bound on the receiver's clock.
+	LeaseIssuedAt int64            `protobuf:"zigzag64,5,opt,name=lease_issued_at,json=leaseIssuedAt,proto3" json:"lease_issued_at,omitempty"`
+	LeasePolicy   *accesspb.Policy `protobuf:"bytes,6,opt,name=lease_policy,json=leasePolicy,proto3" json:"lease_policy,omitempty"`
+	// False before the first proof. The sender holds the segment that it names.
+	HasProof     bool   `protobuf:"varint,7,opt,name=has_proof,json=hasProof,proto3" json:"has_proof,omitempty"`
+	NewestNumber uint64 `protobuf:"varint,8,opt,name=newest_number,json=newestNumber,proto3" json:"newest_number,omitempty"`
+	// A lower bound on the receiver's clock.
+	ValidAt    int64  `protobuf:"zigzag64,9,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`
+	Epoch      uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ended      bool   `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	IsFinal    bool   `protobuf:"varint,12,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsStarting bool   `protobuf:"varint,13,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// The window lacks newest_number, so the sender need not hold it.
+	IsExpired     bool `protobuf:"varint,14,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,11 +644,11 @@ func (*Status) Descriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Status) GetProof() *Proof {
+func (x *Status) GetStream() string {
 	if x != nil {
-		return x.Proof
+		return x.Stream
 	}
-	return nil
+	return ""
 }
 
 func (x *Status) GetRoute() *Route {
@@ -641,64 +665,81 @@ func (x *Status) GetTakedown() *Takedown {
 	return nil
 }
 
-func (x *Status) GetLease() *Lease {
+func (x *Status) GetHasLease() bool {
 	if x != nil {
-		return x.Lease
+		return x.HasLease
 	}
-	return nil
+	return false
 }
 
-type Lease struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A lower bound on the receiver's clock.
-	IssuedAt      int64            `protobuf:"zigzag64,1,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
-	Policy        *accesspb.Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lease) Reset() {
-	*x = Lease{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lease) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lease) ProtoMessage() {}
-
-func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+func (x *Status) GetLeaseIssuedAt() int64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
-func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Lease) GetIssuedAt() int64 {
-	if x != nil {
-		return x.IssuedAt
+		return x.LeaseIssuedAt
 	}
 	return 0
 }
 
-func (x *Lease) GetPolicy() *accesspb.Policy {
+func (x *Status) GetLeasePolicy() *accesspb.Policy {
 	if x != nil {
-		return x.Policy
+		return x.LeasePolicy
 	}
 	return nil
+}
+
+func (x *Status) GetHasProof() bool {
+	if x != nil {
+		return x.HasProof
+	}
+	return false
+}
+
+func (x *Status) GetNewestNumber() uint64 {
+	if x != nil {
+		return x.NewestNumber
+	}
+	return 0
+}
+
+func (x *Status) GetValidAt() int64 {
+	if x != nil {
+		return x.ValidAt
+	}
+	return 0
+}
+
+func (x *Status) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Status) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Status) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *Status) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
+func (x *Status) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
 }
 
 type Takedown struct {
@@ -711,7 +752,7 @@ type Takedown struct {
 
 func (x *Takedown) Reset() {
 	*x = Takedown{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +764,7 @@ func (x *Takedown) String() string {
 func (*Takedown) ProtoMessage() {}
 
 func (x *Takedown) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +777,7 @@ func (x *Takedown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takedown.ProtoReflect.Descriptor instead.
 func (*Takedown) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Takedown) GetEpoch() uint64 {
@@ -749,100 +790,6 @@ func (x *Takedown) GetEpoch() uint64 {
 func (x *Takedown) GetLastNumber() uint64 {
 	if x != nil {
 		return x.LastNumber
-	}
-	return 0
-}
-
-type Proof struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	NewestNumber uint64                 `protobuf:"varint,1,opt,name=newest_number,json=newestNumber,proto3" json:"newest_number,omitempty"`
-	Ended        bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
-	// A lower bound on the receiver's clock.
-	ValidAt    int64 `protobuf:"zigzag64,3,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`
-	IsFinal    bool  `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	IsStarting bool  `protobuf:"varint,11,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	// The window lacks newest_number, so the sender need not hold it.
-	IsExpired     bool   `protobuf:"varint,12,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
-	Epoch         uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Proof) Reset() {
-	*x = Proof{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Proof) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Proof) ProtoMessage() {}
-
-func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
-func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Proof) GetNewestNumber() uint64 {
-	if x != nil {
-		return x.NewestNumber
-	}
-	return 0
-}
-
-func (x *Proof) GetEnded() bool {
-	if x != nil {
-		return x.Ended
-	}
-	return false
-}
-
-func (x *Proof) GetValidAt() int64 {
-	if x != nil {
-		return x.ValidAt
-	}
-	return 0
-}
-
-func (x *Proof) GetIsFinal() bool {
-	if x != nil {
-		return x.IsFinal
-	}
-	return false
-}
-
-func (x *Proof) GetIsStarting() bool {
-	if x != nil {
-		return x.IsStarting
-	}
-	return false
-}
-
-func (x *Proof) GetIsExpired() bool {
-	if x != nil {
-		return x.IsExpired
-	}
-	return false
-}
-
-func (x *Proof) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
 	}
 	return 0
 }
@@ -865,7 +812,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +824,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +837,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -983,7 +930,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +942,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +955,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Segment) GetStream() string {
@@ -1167,7 +1114,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1126,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1139,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetRendition() uint32 {
@@ -1248,14 +1195,15 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x0fbitlark.replica\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xf1\x01\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x0fbitlark.replica\x1a%internal/access/accesspb/policy.proto\x1a)internal/segment/segmentpb/timeline.proto\"\xb5\x02\n" +
 	"\x05Batch\x12&\n" +
 	"\x0fsender_clock_id\x18\x01 \x01(\x06R\rsenderClockId\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x11receiver_clock_id\x18\x03 \x01(\x06R\x0freceiverClockId\x124\n" +
 	"\bcontrols\x18\x04 \x03(\v2\x18.bitlark.replica.ControlR\bcontrols\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12'\n" +
-	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\"\xb7\x05\n" +
+	"\x0freplaces_anchor\x18\x06 \x01(\bR\x0ereplacesAnchor\x12B\n" +
+	"\x10routine_statuses\x18\a \x03(\v2\x17.bitlark.replica.StatusR\x0froutineStatuses\"\xb7\x05\n" +
 	"\aControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12)\n" +
 	"\x0fsubscribe_after\x18\x02 \x01(\x04H\x00R\x0esubscribeAfter\x12\"\n" +
@@ -1288,30 +1236,29 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Relay\x12,\n" +
 	"\x05route\x18\x01 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12#\n" +
-	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"\xc9\x01\n" +
-	"\x06Status\x12,\n" +
-	"\x05proof\x18\x01 \x01(\v2\x16.bitlark.replica.ProofR\x05proof\x12,\n" +
+	"\rfailed_source\x18\x03 \x01(\tR\ffailedSource\"\xe9\x03\n" +
+	"\x06Status\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12,\n" +
 	"\x05route\x18\x02 \x01(\v2\x16.bitlark.replica.RouteR\x05route\x125\n" +
-	"\btakedown\x18\x03 \x01(\v2\x19.bitlark.replica.TakedownR\btakedown\x12,\n" +
-	"\x05lease\x18\x04 \x01(\v2\x16.bitlark.replica.LeaseR\x05lease\"T\n" +
-	"\x05Lease\x12\x1b\n" +
-	"\tissued_at\x18\x01 \x01(\x12R\bissuedAt\x12.\n" +
-	"\x06policy\x18\x02 \x01(\v2\x16.bitlark.access.PolicyR\x06policy\"A\n" +
+	"\btakedown\x18\x03 \x01(\v2\x19.bitlark.replica.TakedownR\btakedown\x12\x1b\n" +
+	"\thas_lease\x18\x04 \x01(\bR\bhasLease\x12&\n" +
+	"\x0flease_issued_at\x18\x05 \x01(\x12R\rleaseIssuedAt\x129\n" +
+	"\flease_policy\x18\x06 \x01(\v2\x16.bitlark.access.PolicyR\vleasePolicy\x12\x1b\n" +
+	"\thas_proof\x18\a \x01(\bR\bhasProof\x12#\n" +
+	"\rnewest_number\x18\b \x01(\x04R\fnewestNumber\x12\x19\n" +
+	"\bvalid_at\x18\t \x01(\x12R\avalidAt\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\x12\x19\n" +
+	"\bis_final\x18\f \x01(\bR\aisFinal\x12\x1f\n" +
+	"\vis_starting\x18\r \x01(\bR\n" +
+	"isStarting\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x0e \x01(\bR\tisExpired\"A\n" +
 	"\bTakedown\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
-	"lastNumber\"\xce\x01\n" +
-	"\x05Proof\x12#\n" +
-	"\rnewest_number\x18\x01 \x01(\x04R\fnewestNumber\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x19\n" +
-	"\bvalid_at\x18\x03 \x01(\x12R\avalidAt\x12\x19\n" +
-	"\bis_final\x18\n" +
-	" \x01(\bR\aisFinal\x12\x1f\n" +
-	"\vis_starting\x18\v \x01(\bR\n" +
-	"isStarting\x12\x1d\n" +
-	"\n" +
-	"is_expired\x18\f \x01(\bR\tisExpired\x12\x14\n" +
-	"\x05epoch\x18\r \x01(\x04R\x05epoch\"\xef\x01\n" +
+	"lastNumber\"\xef\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1370,7 +1317,7 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Batch)(nil),              // 0: bitlark.replica.Batch
 	(*Control)(nil),            // 1: bitlark.replica.Control
@@ -1378,36 +1325,33 @@ var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*NewestAnswer)(nil),       // 3: bitlark.replica.NewestAnswer
 	(*Relay)(nil),              // 4: bitlark.replica.Relay
 	(*Status)(nil),             // 5: bitlark.replica.Status
-	(*Lease)(nil),              // 6: bitlark.replica.Lease
-	(*Takedown)(nil),           // 7: bitlark.replica.Takedown
-	(*Proof)(nil),              // 8: bitlark.replica.Proof
-	(*Route)(nil),              // 9: bitlark.replica.Route
-	(*Segment)(nil),            // 10: bitlark.replica.Segment
-	(*Part)(nil),               // 11: bitlark.replica.Part
-	(*accesspb.Policy)(nil),    // 12: bitlark.access.Policy
-	(*segmentpb.Timeline)(nil), // 13: bitlark.segment.Timeline
+	(*Takedown)(nil),           // 6: bitlark.replica.Takedown
+	(*Route)(nil),              // 7: bitlark.replica.Route
+	(*Segment)(nil),            // 8: bitlark.replica.Segment
+	(*Part)(nil),               // 9: bitlark.replica.Part
+	(*accesspb.Policy)(nil),    // 10: bitlark.access.Policy
+	(*segmentpb.Timeline)(nil), // 11: bitlark.segment.Timeline
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: bitlark.replica.Batch.controls:type_name -> bitlark.replica.Control
-	5,  // 1: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
-	5,  // 2: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
-	2,  // 3: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
-	3,  // 4: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
-	4,  // 5: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
-	9,  // 6: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
-	8,  // 7: bitlark.replica.Status.proof:type_name -> bitlark.replica.Proof
-	9,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
-	7,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
-	6,  // 10: bitlark.replica.Status.lease:type_name -> bitlark.replica.Lease
-	12, // 11: bitlark.replica.Lease.policy:type_name -> bitlark.access.Policy
-	13, // 12: bitlark.replica.Segment.timeline:type_name -> bitlark.segment.Timeline
-	11, // 13: bitlark.replica.Segment.part:type_name -> bitlark.replica.Part
-	11, // 14: bitlark.replica.Segment.parts:type_name -> bitlark.replica.Part
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 1: bitlark.replica.Batch.routine_statuses:type_name -> bitlark.replica.Status
+	5,  // 2: bitlark.replica.Control.status:type_name -> bitlark.replica.Status
+	5,  // 3: bitlark.replica.Control.probe_reply:type_name -> bitlark.replica.Status
+	2,  // 4: bitlark.replica.Control.newest_query:type_name -> bitlark.replica.NewestQuery
+	3,  // 5: bitlark.replica.Control.newest_answer:type_name -> bitlark.replica.NewestAnswer
+	4,  // 6: bitlark.replica.Control.relay:type_name -> bitlark.replica.Relay
+	7,  // 7: bitlark.replica.Relay.route:type_name -> bitlark.replica.Route
+	7,  // 8: bitlark.replica.Status.route:type_name -> bitlark.replica.Route
+	6,  // 9: bitlark.replica.Status.takedown:type_name -> bitlark.replica.Takedown
+	10, // 10: bitlark.replica.Status.lease_policy:type_name -> bitlark.access.Policy
+	11, // 11: bitlark.replica.Segment.timeline:type_name -> bitlark.segment.Timeline
+	9,  // 12: bitlark.replica.Segment.part:type_name -> bitlark.replica.Part
+	9,  // 13: bitlark.replica.Segment.parts:type_name -> bitlark.replica.Part
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1435,7 +1379,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
