@@ -19,6 +19,8 @@ type coordinator struct {
 	votersTicket ticket
 	// nextReadFaultHandoverAt follows an attempt that has found no successor.
 	nextReadFaultHandoverAt time.Time
+	// advancedRoster is not newer than any roster that the last advanceState has read.
+	advancedRoster *cluster.Roster
 }
 
 func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {

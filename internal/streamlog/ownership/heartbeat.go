@@ -61,18 +61,20 @@ func (n *Node) sendPings() {
 		}
 		return pings[id]
 	}
+	addStream := func(id cluster.NodeID, s *stream) {
+		if ping := openPing(id); ping != nil {
+			ping.Streams = append(ping.Streams, &logpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
+		}
+	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
 			continue
 		}
-		ids := []cluster.NodeID{s.getPartner().ID}
-		if former := s.repair.loss.formerPartner.ID; former != "" && former != ids[0] {
-			ids = append(ids, former)
+		if !n.now.Before(s.partnerPeer.nextPingAt) {
+			addStream(s.getPartner().ID, s)
 		}
-		for _, id := range ids {
-			if ping := openPing(id); ping != nil {
-				ping.Streams = append(ping.Streams, &logpb.StreamEpoch{Stream: s.name, Epoch: s.record.Epoch})
-			}
+		if former := s.repair.loss.formerPartner.ID; former != "" && former != s.getPartner().ID {
+			addStream(former, s)
 		}
 		if !s.detector.needsVotes() {
 			continue
@@ -163,8 +165,9 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 			s.detector.partnerRestarted = true
 		default:
 			s.detector.handleStatus(status, sentAt)
+			s.repair.trackPartner()
 		}
-		s.advanceState()
+		s.advanceUnlessSteady()
 	}
 }
 

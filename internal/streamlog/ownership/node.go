@@ -163,7 +163,7 @@ func (n *Node) HandleTick(now time.Time) {
 	n.refillBudgets()
 	n.refillIncomingBudget()
 	for _, s := range n.streams {
-		s.advanceState()
+		s.advanceUnlessSteady()
 	}
 	n.streams = slices.DeleteFunc(n.streams, func(s *stream) bool {
 		idle := s.isIdle()

@@ -80,7 +80,7 @@ func (n *Node) updateRepairRates() {
 			continue
 		}
 		missingCount := s.repair.countFetchable()
-		n.openPeer(s.getPartner().ID).repairRates.standbyBps += s.repair.computeRepairBps(len(s.window.byPosition)+missingCount, repairTargetTime)
+		s.partnerPeer.repairRates.standbyBps += s.repair.computeRepairBps(len(s.window.byPosition)+missingCount, repairTargetTime)
 		if missingCount == 0 {
 			continue
 		}

@@ -111,6 +111,9 @@ func (s *server) runTick(node *ownership.Node) {
 	s.renewLease()
 	node.ObserveQueueDelay(s.sim.now, s.sim.queueDelay)
 	node.HandleTick(s.sim.now)
+	if err := node.CheckSteadyStreams(); err != nil {
+		s.sim.reportViolation("%v", err)
+	}
 	s.scheduleCall(ownership.TickInterval+s.sim.drawDuration(time.Millisecond), s.runTick)
 }
 

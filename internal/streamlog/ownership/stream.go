@@ -68,6 +68,8 @@ type stream struct {
 // epochState is reset by each new epoch.
 type epochState struct {
 	role role
+	// partnerPeer is the element of Node.peers for the partner, or nil without a role. Its pings keep it there.
+	partnerPeer *peer
 	// roleRevision is that of the record which gave this server its role, or 0. The server is told of each later change of the key.
 	roleRevision int64
 	// sealReason is set once this server has stopped all saves and confirmations of the epoch.
@@ -91,6 +93,7 @@ func newStream(node *Node, name string) *stream {
 
 // advanceState calls the components in the order of their dependencies, so one call handles all consequences of an event.
 func (s *stream) advanceState() {
+	s.coordinator.advancedRoster = s.node.membership.GetRoster()
 	// A completed save answers its requests, and lets the next one start.
 	s.appender.advanceSave()
 	s.requests.advanceRequests()
@@ -208,6 +211,9 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	case record.Backup == s.node.self:
 		s.role, s.roleRevision = roleBackup, record.Revision
 	}
+	if s.role != roleNone {
+		s.partnerPeer = s.node.openPeer(s.getPartner().ID)
+	}
 
 	pending := s.appender.leaveEpoch()
 	s.detector.enterEpoch()
@@ -229,6 +235,6 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	if previousRole == roleNone && s.node.draining { // The swap may be so late that the drain has ended.
 		s.sealEpoch(ReasonHandover)
 	}
-	s.node.openPeer(s.getPartner().ID).nextPingAt = s.node.now
+	s.partnerPeer.nextPingAt = s.node.now
 	s.appender.enterEpoch(pending)
 }

@@ -118,6 +118,7 @@ func newWindow(s *stream) window {
 func (w *window) enterEpoch(previous metadata.StreamRecord) {
 	s := w.stream
 	now, record := s.node.now, s.record
+	w.nextExpiryAt = time.Time{} // The role determines getExpiryTime.
 	if s.role != roleNone && (!s.isNamedIn(previous) || record.Epoch > previous.Epoch+1) {
 		w.restartRetention()
 	}
@@ -241,10 +242,6 @@ func (w *window) postponeExpiry(position uint64, expiresAt time.Time) {
 // findDuePosition returns the highest position whose retention has ended.
 func (w *window) findDuePosition(now time.Time) uint64 {
 	due := w.expiredThrough
-	if now.Before(w.nextExpiryAt) {
-		return due
-	}
-	w.nextExpiryAt = now.Add(expiryScanInterval)
 	checkExpiry := func(position uint64, expiresAt, maxExpiresAt time.Time) {
 		if now.After(expiresAt) {
 			due = max(due, w.pins.limitExpiry(now, position, maxExpiresAt))
@@ -262,14 +259,25 @@ func (w *window) findDuePosition(now time.Time) uint64 {
 	return due
 }
 
-// expireDueEntries applies this server's clock. A backup follows its owner, which knows of every acknowledgement.
-// It outlasts any retry at an unresponsive owner, but must not wait for a new epoch, which may need its disk space.
-func (w *window) expireDueEntries() {
+// getExpiryTime returns the time with which this server compares the expiry times. A backup follows its owner, which knows of every
+// acknowledgement. It outlasts any retry at an unresponsive owner, but must not wait for a new epoch, which may need its disk space.
+func (w *window) getExpiryTime() time.Time {
 	s := w.stream
-	now := s.node.now
 	if s.role == roleBackup && !s.detector.partnerRestarted {
-		now = now.Add(-Retention)
+		return s.node.now.Add(-Retention)
 	}
+	return s.node.now
+}
+
+func (w *window) isExpiryScanDue() bool { return !w.getExpiryTime().Before(w.nextExpiryAt) }
+
+// expireDueEntries applies this server's clock.
+func (w *window) expireDueEntries() {
+	if !w.isExpiryScanDue() {
+		return
+	}
+	s, now := w.stream, w.getExpiryTime()
+	w.nextExpiryAt = now.Add(expiryScanInterval)
 	due := w.findDuePosition(now)
 	if due > w.expiredThrough && s.role != roleNone && s.node.disk.isHealthy(s.node.now) { // A full disk needs the space.
 		due = w.excludeListedSegments(now, due)
