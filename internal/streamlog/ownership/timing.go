@@ -64,6 +64,8 @@ const (
 
 	// expiryScanInterval separates two scans of a window, or of the assignments.
 	expiryScanInterval = time.Second
+	// expiryLookahead separates two scans of all entries of a window. The others read only the oldest entries.
+	expiryLookahead = 20 * time.Second
 
 	tailQueryInterval = time.Second
 	// voterPollDelay is the time without the metadata store after which a server pings voters.

@@ -99,6 +99,9 @@ type window struct {
 	marks          []expiryMark
 	expiredThrough uint64
 	nextExpiryAt   time.Time
+	// expiring has every served entry whose retention ends before expiringUntil, and may have removed or postponed ones.
+	expiring      []*entry
+	expiringUntil time.Time
 	pins           expiryPins
 	// unlistedThrough is the highest position whose retention ends within unlistMargin.
 	unlistedThrough uint64
@@ -191,6 +194,9 @@ func (w *window) indexEntry(e *entry) {
 	if e.durable && e.saved {
 		w.byPosition[e.GetPosition()] = e
 		w.sections.addEntry(e)
+		if e.expiresAt.Before(w.expiringUntil) {
+			w.expiring = append(w.expiring, e)
+		}
 		if e.isNewerThan(w.byNumber[e.Number]) {
 			w.byNumber[e.Number], w.byUpload[uploadKey{e.BroadcastID, e.Index}] = e, e
 		}
@@ -250,13 +256,29 @@ func (w *window) findDuePosition(now time.Time) uint64 {
 			w.unlistedThrough = max(w.unlistedThrough, position)
 		}
 	}
-	for _, e := range w.byPosition {
+	w.updateExpiring(now.Add(unlistMargin))
+	for _, e := range w.expiring {
 		checkExpiry(e.GetPosition(), e.expiresAt, e.maxExpiresAt)
 	}
 	for _, mark := range w.marks {
 		checkExpiry(mark.position, mark.expiresAt, mark.maxExpiresAt)
 	}
 	return due
+}
+
+// updateExpiring makes w.expiring include the served entries whose retention ends before horizon, and no entry that is not served.
+// It reads the whole window only once in each expiryLookahead.
+func (w *window) updateExpiring(horizon time.Time) {
+	if !horizon.After(w.expiringUntil) {
+		w.expiring = slices.DeleteFunc(w.expiring, func(e *entry) bool { return w.byPosition[e.GetPosition()] != e })
+		return
+	}
+	w.expiring, w.expiringUntil = nil, horizon.Add(expiryLookahead)
+	for _, e := range w.byPosition {
+		if e.expiresAt.Before(w.expiringUntil) {
+			w.expiring = append(w.expiring, e)
+		}
+	}
 }
 
 // getExpiryTime returns the time with which this server compares the expiry times. A backup follows its owner, which knows of every
@@ -323,8 +345,18 @@ func (w *window) expireThrough(position uint64) {
 	if position <= w.expiredThrough {
 		return
 	}
+	previous := w.expiredThrough
 	w.expiredThrough = position
 	w.marks = slices.DeleteFunc(w.marks, func(mark expiryMark) bool { return mark.position <= position })
+	// reconcileEntry deletes an entry up to previous when its write ends, so a window of served entries needs no scan.
+	if servedCount := len(w.byPosition); len(w.entries) == servedCount && position-previous <= uint64(servedCount) {
+		for expired := previous + 1; expired <= position; expired++ {
+			if e := w.byPosition[expired]; e != nil && !e.isWriting {
+				w.deleteEntry(e)
+			}
+		}
+		return
+	}
 	for _, e := range w.entries {
 		if !e.isWriting && e.GetPosition() <= position {
 			w.deleteEntry(e)
