@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// An owner has one observer in each of observerRegionCount regions: its own and the nearest.
+	// The holders and the observers of an epoch are in observerRegionCount regions, if the cluster has that many.
 	observerRegionCount = 4
 	// A query covers more regions and servers, because others may have returned since the assignment.
 	queriedRegionCount      = 6
@@ -30,11 +30,35 @@ type assignment struct {
 	expiresAt time.Time
 }
 
-// observerCache holds the results of listObservers for all rosters of one epoch, up to roster. An observer
+// observerCache holds the results of selectObservers for all rosters of one epoch, up to roster. An observer
 // stays one, because the query after a forced failover may use any of those rosters.
 type observerCache struct {
 	roster *cluster.Roster
 	ids    []cluster.NodeID
+}
+
+// selectObservers returns one server in the owner's region and in each of the nearest. An assignment is needed only after the
+// loss of both holders. So it omits the servers that can fail with a holder, if the others and the holders are in
+// observerRegionCount regions and failure domains. The loss of an assignment then needs as many faults as with all of them.
+func selectObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID) []cluster.NodeID {
+	candidates := listObservers(roster, ownerID, backupID, observerRegionCount, 1)
+	regions, domains := make(map[string]bool), make(map[string]bool)
+	owner, _ := roster.GetMember(ownerID)
+	getDomain := selectDomainFunction(roster, owner)
+	var independent []cluster.NodeID
+	for index, id := range slices.Concat([]cluster.NodeID{ownerID, backupID}, candidates) {
+		member, found := roster.GetMember(id)
+		if isCandidate := index >= 2; !found || isCandidate && (member.Draining || regions[member.Region] || domains[getDomain(member)]) {
+			continue
+		} else if isCandidate {
+			independent = append(independent, id)
+		}
+		regions[member.Region], domains[getDomain(member)] = true, true
+		if min(len(regions), len(domains)) == observerRegionCount {
+			return independent
+		}
+	}
+	return candidates
 }
 
 // listObservers returns serversPerRegion running servers in each of the regionCount regions nearest
@@ -78,7 +102,7 @@ func rankBystanders(roster *cluster.Roster, region string, owner, backup cluster
 func (a *appender) announceAssignment(header metadata.EntryHeader) {
 	s := a.stream
 	if roster := s.node.membership.GetRoster(); roster != a.observers.roster {
-		ids := append(a.observers.ids, listObservers(roster, s.record.Owner.ID, s.record.Backup.ID, observerRegionCount, 1)...)
+		ids := append(a.observers.ids, s.node.observers.getResult(roster, s.record.Owner.ID, s.record.Backup.ID, selectObservers)...)
 		slices.Sort(ids)
 		a.observers = observerCache{roster, slices.Compact(ids)}
 	}

@@ -76,6 +76,7 @@ type Node struct {
 	assignmentsScannedAt time.Time
 	backups              backupCache
 	voters               voterCache
+	observers            pairCache[[]cluster.NodeID]
 	ballots              map[string]ballot // By stream.
 	loopback             []envelope        // Messages to this server, handled at the end of each event.
 	fetchCount           int               // Repair fetches in flight.

@@ -22,21 +22,31 @@ type voterSet struct {
 	colocated map[cluster.NodeID]cluster.NodeID
 }
 
-// voterCache holds the results of selectVoters for one roster, which all streams of a pair share.
-type voterCache struct {
+// pairCache holds the results of one selection for one roster, which all streams of a pair share. They are read-only.
+type pairCache[Result any] struct {
 	roster    *cluster.Roster
-	byHolders map[[2]cluster.NodeID]voterSet
+	byHolders map[[2]cluster.NodeID]Result
 }
 
-func (c *voterCache) getVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) voterSet {
+func (c *pairCache[Result]) getResult(
+	roster *cluster.Roster, ownerID, backupID cluster.NodeID, selectServers func(*cluster.Roster, cluster.NodeID, cluster.NodeID) Result,
+) Result {
 	if roster != c.roster {
-		*c = voterCache{roster, make(map[[2]cluster.NodeID]voterSet)}
+		*c = pairCache[Result]{roster, make(map[[2]cluster.NodeID]Result)}
 	}
 	holders := [2]cluster.NodeID{ownerID, backupID}
-	if _, found := c.byHolders[holders]; !found {
-		c.byHolders[holders] = selectVoters(roster, ownerID, backupID)
+	result, found := c.byHolders[holders]
+	if !found {
+		result = selectServers(roster, ownerID, backupID)
+		c.byHolders[holders] = result
 	}
-	return c.byHolders[holders]
+	return result
+}
+
+type voterCache struct{ pairCache[voterSet] }
+
+func (c *voterCache) getVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) voterSet {
+	return c.getResult(roster, ownerID, backupID, selectVoters)
 }
 
 func countForcedFailoverQuorum(voterCount int) int {
@@ -50,10 +60,7 @@ func countForcedFailoverQuorum(voterCount int) int {
 func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (voters voterSet) {
 	owner, _ := roster.GetMember(ownerID)
 	backup, _ := roster.GetMember(backupID)
-	getDomain := cluster.Member.GetFailureDomain
-	if !hasOtherDomain(roster, owner) {
-		getDomain = func(member cluster.Member) string { return string(member.ID) }
-	}
+	getDomain := selectDomainFunction(roster, owner)
 	holderByDomain := map[string]cluster.NodeID{getDomain(backup): backupID, getDomain(owner): ownerID}
 	var independent, colocated []cluster.Member
 	isDomainUsed := make(map[string]bool)
@@ -90,6 +97,14 @@ func selectVoters(roster *cluster.Roster, ownerID, backupID cluster.NodeID) (vot
 		}
 	}
 	return voters
+}
+
+// selectDomainFunction returns a function that gives each server its own failure domain if roster has only that of owner.
+func selectDomainFunction(roster *cluster.Roster, owner cluster.Member) func(cluster.Member) string {
+	if hasOtherDomain(roster, owner) {
+		return cluster.Member.GetFailureDomain
+	}
+	return func(member cluster.Member) string { return string(member.ID) }
 }
 
 // listFallbackVoter returns one server that is draining or has no lease, unless only the holders are registered. A pair
