@@ -10,7 +10,7 @@ import (
 
 // buildOutdatedRecord returns what a holder of liveRecord writes back after an hour without a confirmation.
 func buildOutdatedRecord() metadata.StreamRecord {
-	return ownership.HeldStream{Record: liveRecord, CurrentAt: time.Now().Add(-time.Hour)}.BuildRestoredRecord(time.Now())
+	return ownership.HeldStream{Record: liveRecord, HeldProgress: ownership.HeldProgress{CurrentAt: time.Now().Add(-time.Hour)}}.BuildRestoredRecord(time.Now())
 }
 
 func TestOutdatedRecordDoesNotEndItsSuccessor(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
-// heldStreamChanges is a record of heldStreamsFileName. A nil value deletes its stream.
+// heldStreamChanges is a record of heldStreamsFileName. A nil value deletes its stream, and one without a Record keeps the previous Record.
 type heldStreamChanges = map[string]*ownership.HeldStream
 
 // heldStreamSource is the part of ingest.Service that has the held streams.
@@ -33,7 +33,12 @@ func readHeldStreams(dataDirectory string) (heldStreams []ownership.HeldStream, 
 	}
 	latest := make(heldStreamChanges)
 	for _, changes := range records {
-		maps.Copy(latest, changes)
+		for stream, held := range changes {
+			if previous := latest[stream]; held != nil && held.Record.Stream == "" && previous != nil {
+				held.Record = previous.Record
+			}
+			latest[stream] = held
+		}
 	}
 	for _, held := range latest {
 		if held != nil {
@@ -48,8 +53,8 @@ type heldStreamsFile struct {
 	*writeReporter
 	source heldStreamSource
 
-	writeMutex sync.Mutex // Serializes the writes, and guards log, listed and isIntact.
-	log        *jsonfile.Log[heldStreamChanges]
+	writeMutex sync.Mutex         // Serializes the writes, and guards log, listed and isIntact.
+	log        *jsonfile.Log[any] // Each record decodes as heldStreamChanges.
 	// listed is the array that each saveAllStreams reuses.
 	listed []ownership.HeldStream
 	// isIntact is true if the last write has succeeded.
@@ -66,7 +71,7 @@ func newHeldStreamsFile(dataDirectory string, source heldStreamSource, logger *s
 	path := filepath.Join(dataDirectory, heldStreamsFileName)
 	return &heldStreamsFile{
 		writeReporter: newWriteReporter(path, logger), source: source, saved: make(heldStreamChanges),
-		log: jsonfile.NewLog[heldStreamChanges](path, getLegacyHeldStreamsPath(dataDirectory)),
+		log: jsonfile.NewLog[any](path, getLegacyHeldStreamsPath(dataDirectory)),
 	}
 }
 
@@ -75,6 +80,11 @@ func (f *heldStreamsFile) saveRecord(stream string, epoch uint64) error {
 	if !f.requestWrite(stream, epoch) {
 		return nil
 	}
+	return f.writeRequestedStreams(stream, epoch)
+}
+
+// writeRequestedStreams is apart from saveRecord, whose usual call then needs no large stack frame.
+func (f *heldStreamsFile) writeRequestedStreams(stream string, epoch uint64) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if !f.requestWrite(stream, epoch) {
@@ -113,24 +123,60 @@ func (f *heldStreamsFile) saveChanges(ctx context.Context) error {
 func (f *heldStreamsFile) saveAllStreams() error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	changes := make(heldStreamChanges, len(f.saved))
-	for stream := range f.saved {
-		changes[stream] = nil
-	}
+	changes, savedCount := make(heldStreamChanges), 0
 	f.listed = f.source.AppendHeldStreams(f.listed[:0])
 	for index := range f.listed {
-		changes[f.listed[index].Record.Stream] = &f.listed[index]
+		held := &f.listed[index]
+		saved := f.saved[held.Record.Stream]
+		if saved != nil {
+			savedCount++
+		}
+		if !isSameHeldStream(held, saved) {
+			changes[held.Record.Stream] = held
+		}
+	}
+	if savedCount != len(f.saved) {
+		deleted := maps.Clone(f.saved)
+		for index := range f.listed {
+			delete(deleted, f.listed[index].Record.Stream)
+		}
+		for stream := range deleted {
+			changes[stream] = nil
+		}
 	}
 	return f.writeChanges(changes)
 }
 
+func isSameHeldStream(a, b *ownership.HeldStream) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.HeldProgress == b.HeldProgress && hasSameRecord(a, b)
+}
+
+func hasSameRecord(a, b *ownership.HeldStream) bool {
+	return a.RecordVersion != 0 && a.RecordVersion == b.RecordVersion || reflect.DeepEqual(&a.Record, &b.Record)
+}
+
+// omitSavedRecords returns changes without the Records that the disk has. Each stream's window moves with every segment.
+func (f *heldStreamsFile) omitSavedRecords(changes heldStreamChanges) map[string]any {
+	encoded := make(map[string]any, len(changes))
+	for stream, held := range changes {
+		encoded[stream] = held
+		if saved := f.saved[stream]; held != nil && saved != nil && hasSameRecord(held, saved) {
+			encoded[stream] = &held.HeldProgress
+		}
+	}
+	return encoded
+}
+
 // writeChanges omits those of changes that the disk has. It requires f.writeMutex.
 func (f *heldStreamsFile) writeChanges(changes heldStreamChanges) error {
-	maps.DeleteFunc(changes, func(stream string, held *ownership.HeldStream) bool { return reflect.DeepEqual(held, f.saved[stream]) })
+	maps.DeleteFunc(changes, func(stream string, held *ownership.HeldStream) bool { return isSameHeldStream(held, f.saved[stream]) })
 	if len(changes) == 0 && f.isIntact {
 		return nil
 	}
-	err := f.log.WriteChange(changes, func() []heldStreamChanges {
+	err := f.log.WriteChange(f.omitSavedRecords(changes), func() []any {
 		// The first snapshot replaces the file of the previous process, whose streams f.saved lacks.
 		snapshot := make(heldStreamChanges)
 		for _, held := range f.source.AppendHeldStreams(nil) {
@@ -140,7 +186,7 @@ func (f *heldStreamsFile) writeChanges(changes heldStreamChanges) error {
 		for stream := range f.saved {
 			changes[stream] = snapshot[stream]
 		}
-		return []heldStreamChanges{snapshot}
+		return []any{snapshot}
 	})
 	if f.isIntact = err == nil; err != nil {
 		return f.reportFailure(err)
@@ -148,10 +194,13 @@ func (f *heldStreamsFile) writeChanges(changes heldStreamChanges) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for stream, held := range changes {
-		if held == nil {
+		switch saved := f.saved[stream]; { // held may be an element of f.listed, so it is copied.
+		case held == nil:
 			delete(f.saved, stream)
-		} else {
-			f.saved[stream] = new(*held) // held may be an element of f.listed.
+		case saved == nil:
+			f.saved[stream] = new(*held)
+		default:
+			*saved = *held
 		}
 	}
 	return nil

@@ -144,3 +144,21 @@ func BenchmarkStateChange(b *testing.B) {
 		}
 	}
 }
+
+func TestMovedWindowAppendsNoRecord(t *testing.T) {
+	logs := newStateLogs(t, t.TempDir(), 1)
+	for epoch := range uint64(3) {
+		logs.held.setEpoch("stream-0", epoch+2)
+		logs.requireSuccess(logs.heldFile.saveAllStreams())
+		expected, before := logs.held["stream-0"], logs.readFile(heldStreamsFileName)
+		expected.ExpiredThrough = epoch + 7
+		logs.held["stream-0"] = expected
+		logs.requireSuccess(logs.heldFile.saveAllStreams())
+		if appended := logs.readFile(heldStreamsFileName)[len(before):]; len(appended) > 60 {
+			t.Errorf("appended %q, expected only the stream's name and its expired position", appended)
+		}
+		if _, actual := logs.readLogs(); len(actual) != 1 || actual[0].Record.Epoch != epoch+2 || actual[0].HeldProgress != expected.HeldProgress {
+			t.Errorf("held streams = %+v, expected %+v", actual, expected)
+		}
+	}
+}

@@ -9,6 +9,13 @@ import (
 // HeldStream is what a server keeps on disk about a stream, in case the metadata store loses it.
 type HeldStream struct {
 	Record metadata.StreamRecord `json:"record"`
+	// RecordVersion, unless it is 0, is equal in two values of one process only if their Record is. That spares its comparison.
+	RecordVersion uint64 `json:"-"`
+	HeldProgress
+}
+
+// HeldProgress is the part of a HeldStream that changes within one record.
+type HeldProgress struct {
 	// SavedPosition is the owner's tail while its backup has failed, and otherwise 0. Only the
 	// backup's log shows that the tail is saved.
 	SavedPosition uint64 `json:"saved_number,omitempty"`
@@ -52,10 +59,10 @@ func confirmPresumedEnd(record *metadata.StreamRecord) {
 }
 
 func (s *stream) buildHeldStream(savedPosition uint64) HeldStream {
-	held := HeldStream{
-		Record: s.record, SavedPosition: savedPosition, ExpiredThrough: s.repair.heldExpiredThrough,
+	held := HeldStream{Record: s.record, RecordVersion: s.recordVersion, HeldProgress: HeldProgress{
+		SavedPosition: savedPosition, ExpiredThrough: s.repair.heldExpiredThrough,
 		CurrentAt: s.node.getWallTime(s.detector.getCurrentAt()).Truncate(currentAtPrecision),
-	}
+	}}
 	if mark := s.activity.getOverdueMark(); !mark.idleSince.IsZero() && mark.epoch == s.record.Epoch {
 		held.IdleSince = s.node.getWallTime(mark.idleSince).Add(idleSincePrecision - 1).Truncate(idleSincePrecision)
 		held.IdlePosition = mark.position

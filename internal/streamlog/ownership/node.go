@@ -80,6 +80,7 @@ type Node struct {
 	ballots              map[string]ballot // By stream.
 	loopback             []envelope        // Messages to this server, handled at the end of each event.
 	fetchCount           int               // Repair fetches in flight.
+	adoptedRecordCount   uint64
 	// minNumber bounds the positions of earlier generations, whose saved entries are in retainedEntries.
 	minNumber       uint64
 	retainedEntries map[streamPosition]*entry

@@ -45,7 +45,8 @@ type stream struct {
 	stateID   uint64
 	keepUntil time.Time
 
-	record metadata.StreamRecord // The newest known.
+	record        metadata.StreamRecord // The newest known.
+	recordVersion uint64                // The value of Node.adoptedRecordCount for record.
 	// heldBeforeStart is from the previous process, or nil.
 	heldBeforeStart *HeldStream
 	epochState
@@ -189,7 +190,8 @@ func (s *stream) adoptRecord(record metadata.StreamRecord, verifiedAt time.Time)
 	if record.Epoch != previous.Epoch {
 		s.activity.formerOverdueMark = s.activity.getOverdueMark()
 	}
-	s.record, s.access.known = record, true
+	s.node.adoptedRecordCount++
+	s.record, s.recordVersion, s.access.known = record, s.node.adoptedRecordCount, true
 	s.node.effects.RequireCheckpoint(record.GetCheckpoint())
 	if !wasKnown || record.Epoch != previous.Epoch {
 		s.enterEpoch(previous)

@@ -102,7 +102,7 @@ type window struct {
 	// expiring has every served entry whose retention ends before expiringUntil, and may have removed or postponed ones.
 	expiring      []*entry
 	expiringUntil time.Time
-	pins           expiryPins
+	pins          expiryPins
 	// unlistedThrough is the highest position whose retention ends within unlistMargin.
 	unlistedThrough uint64
 }
