@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -130,7 +131,11 @@ func (n *Node) handleAssignment(stream string, header metadata.EntryHeader) {
 
 // queryObservers asks for the newest assignment of the epoch of the unresolved range r.
 func (rc *recoverer) queryObservers(r metadata.EpochRange) {
-	for _, id := range listObservers(rc.stream.node.membership.GetRoster(), r.Owner, r.Backup, queriedRegionCount, queriedServersPerRegion) {
+	roster, regionCount := rc.stream.node.membership.GetRoster(), queriedRegionCount
+	if roster.GetRegion(r.Owner) == "" { // The regions near a removed owner are unknown.
+		regionCount = math.MaxInt
+	}
+	for _, id := range listObservers(roster, r.Owner, r.Backup, regionCount, queriedServersPerRegion) {
 		rc.stream.sendMessage(id, &logpb.Message{
 			Kind: &logpb.Message_AssignmentQuery{AssignmentQuery: &logpb.AssignmentQuery{Epoch: r.Epoch}},
 		}, nil)
