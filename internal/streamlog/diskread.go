@@ -48,10 +48,16 @@ func (s *Service) readEntry(key segmentlog.Key) (segmentlog.Entry, error) {
 
 // reportRead passes the outcome of a read of the log to the node, which replaces an unreadable entry.
 func (s *Service) reportRead(key segmentlog.Key, err error) {
+	if err == nil && !s.needsSuccessfulReads.Load() { // The scrub reads about 1,000 entries a second.
+		return
+	}
 	if err != nil && !errors.Is(err, segmentlog.ErrNotFound) { // The entry may have expired since the lookup.
 		s.readFailureLog.Do(func() {
 			s.options.Logger.Warn("unreadable segment will be fetched again", "stream", key.Stream, "number", key.Number, "error", err)
 		})
 	}
-	s.runWithNodeLock(func(node *ownership.Node, now time.Time) { node.HandleEntryRead(now, key, err) })
+	s.runWithNodeLock(func(node *ownership.Node, now time.Time) {
+		node.HandleEntryRead(now, key, err)
+		s.needsSuccessfulReads.Store(node.NeedsSuccessfulReads())
+	})
 }

@@ -132,6 +132,8 @@ type Service struct {
 	recordLookups *semaphore.Weighted
 
 	readFailureLog rate.Sometimes
+	// needsSuccessfulReads is Node.NeedsSuccessfulReads, without the wait for the node.
+	needsSuccessfulReads atomic.Bool
 
 	lifetime    context.Context // Ends when Run stops.
 	endLifetime context.CancelFunc

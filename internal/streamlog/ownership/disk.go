@@ -26,6 +26,8 @@ type diskHealth struct {
 	// slowUntil ends the attempt to hand all streams over because their writes are slower than real time.
 	slowUntil time.Time
 	faults    diskFaults
+	// hasFailedEntry is true once any entry has had a readFailure.
+	hasFailedEntry bool
 }
 
 func (d *diskHealth) isHealthy(now time.Time) bool {
@@ -164,6 +166,9 @@ func (n *Node) HandleEntryRead(now time.Time, key segmentlog.Key, err error) {
 	}
 }
 
+// NeedsSuccessfulReads reports whether HandleEntryRead without an error can have an effect. It never becomes false again.
+func (n *Node) NeedsSuccessfulReads() bool { return n.disk.hasFailedEntry }
+
 // recordRead never deletes an entry: it may be the only copy, and the next read may succeed.
 func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure) {
 	n.beginEvent(now)
@@ -172,6 +177,7 @@ func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure
 		if retained := n.retainedEntries[streamPosition{key.Stream, key.Number}]; retained != nil &&
 			retained.durable && retained.Epoch == key.Epoch {
 			retained.readFailure = failure // Another server then sends its copy.
+			n.disk.hasFailedEntry = n.disk.hasFailedEntry || failure != readFailureNone
 		}
 		return
 	}
@@ -182,7 +188,7 @@ func (n *Node) recordRead(now time.Time, key segmentlog.Key, failure readFailure
 	if read.readFailure == readFailureNone {
 		s.window.replaceEntry(read)
 	}
-	read.readFailure = failure
+	read.readFailure, n.disk.hasFailedEntry = failure, true
 	n.endEvent(s)
 }
 
