@@ -78,17 +78,21 @@ func (q *eventQueue) postEvent(class eventClass, handle func()) {
 	}
 }
 
-// addEvent runs handle itself if the queue is idle. Otherwise it waits for handle if at least maxLength events of class precede it.
+// addEvent waits for handle if at least maxLength events of class precede it. A caller that always waits runs handle itself if the queue
+// is idle. The others leave that to the worker, because the stack of each connection and each write would have to grow for it.
 func (q *eventQueue) addEvent(class eventClass, handle func(), maxLength int) {
 	q.mu.Lock()
-	if !q.isBusy {
-		q.isBusy, q.busySince = true, time.Now()
-		q.mu.Unlock()
-		defer q.passToWorker()
-		handle()
-		return
-	}
 	added := event{handle: handle, queuedAt: time.Now()}
+	if !q.isBusy {
+		q.isBusy, q.busySince = true, added.queuedAt
+		if maxLength == 0 || !q.hasWorker {
+			q.mu.Unlock()
+			defer q.passToWorker()
+			handle()
+			return
+		}
+		notify.SendSignal(q.wakeup)
+	}
 	if len(q.waiting[class]) >= maxLength {
 		added.done = make(chan struct{})
 	}
