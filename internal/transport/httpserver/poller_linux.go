@@ -151,11 +151,11 @@ func isReset(socket net.Conn) bool        { return hasEvent(socket, 0) }
 
 // hasEvent is also true after a hang-up or an error.
 func hasEvent(socket net.Conn, events int16) bool {
-	eventCount := 0
+	isReady := false
 	if rawSocket, err := getRawSocket(socket); err == nil {
 		_ = rawSocket.Control(func(descriptor uintptr) {
-			eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
+			isReady = rawsocket.HasEvent(descriptor, events)
 		})
 	}
-	return eventCount > 0
+	return isReady
 }

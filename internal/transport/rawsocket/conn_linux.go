@@ -21,6 +21,13 @@ func TransferBytes(number, descriptor uintptr, buffer []byte, flags uintptr) (in
 	}
 }
 
+// HasEvent reports whether descriptor has one of the events of poll(2), a hang-up or an error. It does not wait.
+func HasEvent(descriptor uintptr, events int16) bool {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: events}, unix.Timespec{}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return errno == 0 && request.Revents != 0
+}
+
 // transfer is one Read or Write. It is pooled with its callbacks, because closures that are passed
 // to a syscall.RawConn escape to the heap.
 type transfer struct {
