@@ -95,7 +95,8 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (merger *result.Mer
 	defer stopSampling()
 	var machine timetable.Machine
 	var machineErr error
-	sampling.Go(func() { machine, machineErr = timetable.SampleMachine(samplingContext) })
+	nextHost := h.plan.Hosts[(h.options.HostIndex+1)%len(h.plan.Hosts)]
+	sampling.Go(func() { machine, machineErr = timetable.SampleMachine(samplingContext, nextHost) })
 	if err := h.startProcesses(ctx); err != nil {
 		return nil, err
 	}

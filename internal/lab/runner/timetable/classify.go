@@ -30,7 +30,10 @@ const (
 	// purposeHolderControl is the writes of one connection between holders, which carries all three.
 	purposeHolderControl = "pings, acks, assignments"
 	// purposeWrites is the system calls with which the emulator sends the bytes of all purposes, after their delay.
-	purposeWrites    = "socket writes"
+	purposeWrites = "socket writes"
+	// purposePeers is the reads and the queues of the connections between nodes, for all of their protocols.
+	purposePeers     = "peer transport"
+	purposeState     = "state files"
 	purposeTransport = "transport"
 	purposeRuntime   = "scheduler"
 	purposeOther     = "other"
@@ -80,25 +83,30 @@ var (
 		newRule(purposeHeartbeats, `/internal/(replica|streamlog|transport/peer)\b.*([hH]eartbeat|Ping|Pong)`),
 		newRule(purposeProofs, `/internal/replica\b.*(Proof|Status|[cC]ontrol|Batch|FlushTimer)|/internal/streamlog\b.*(Proof|Lease)`),
 		newRule(purposeReplica, `/internal/replica\.`),
-		newRule(purposeReports, `/internal/(placement/directory/agent|usage|events)\.|/internal/placement/directory\..*(Report|Session)`),
+		newRule(purposeReports, `/internal/(placement/directory/agent|events)\.|/internal/placement/directory\..*(Report|Session)`),
 		newRule(purposeSave, `/internal/(streamlog|ingest)\b`),
-		newRule(purposeDelivery, `/internal/(delivery|playback)\b`),
+		newRule(purposeDelivery, `/internal/(delivery|playback|usage)\b`),
 		newRule(purposeLookups, `/internal/placement/directory\..*([lL]ookup|[lL]ocate|handle)`),
-		newRule(purposeEtcd, `^go\.etcd\.io/|/internal/metadata\b`),
+		newRule(purposeState, `/internal/jsonfile\.|/internal/node\..*stateFile`),
+		newRule(purposeEtcd, `^go\.etcd\.io/|/internal/metadata/store\.`),
 	}
 	// fallbackRules apply in order, wherever in the stack they match.
 	fallbackRules = []stackRule{
 		newRule(purposeReports, `/internal/placement\b`),
 		newRule(purposeSave, `^net/http\.\(\*conn\)\.`), // Package httpserver passes uploads to the standard server.
 		newRule(purposeDelivery, `/internal/transport/httpserver\.`),
+		newRule(purposeEtcd, `/internal/metadata\.`), // Other purposes call its parsers and caches.
+		newRule(purposePeers, `/internal/transport/peer\.`),
 		newRule(purposeTransport, `/internal/transport/|^google\.golang\.org/grpc|^net[./]`),
+		newRule(purposeRuntime, `/internal/host/cpu\.`),
 		newRule(purposeOther, `^`+modulePrefix),
 	}
 	activityRules = []stackRule{
 		newRule(activityDisk, `/segmentlog\.|/bbolt\.|/wal\.|\.(Fsync|Fdatasync|Pwrite)$`),
 		newRule(activitySending, `^internal/poll\.\(\*FD\)\.(Raw)?Write|/batchio\..*[wW]rite`),
 	}
-	systemCallPattern = regexp.MustCompile(`[sS]yscall|^runtime\.(futex|usleep|osyield|madvise|write1|read|sysMmap|tgkill)$`)
+	socketWritePattern = regexp.MustCompile(`^transport/rawsocket\..*[wW]rite`)
+	systemCallPattern  = regexp.MustCompile(`[sS]yscall|^runtime\.(futex|usleep|osyield|madvise|write1|read|sysMmap|tgkill)$`)
 )
 
 func findRule(rules []stackRule, frames ...string) (string, bool) {
@@ -130,8 +138,9 @@ func classifyPurpose(role cluster.Role, stack []string) string {
 		return purpose
 	}
 	activity, own := classifyActivity(stack), findOwnFunction(stack)
+	isSending := activity == activitySending || socketWritePattern.MatchString(own)
 	switch {
-	case activity == activitySending && role != cluster.RoleMetadata && strings.Contains(strings.Join(stack, " "), "/lab/linksim."):
+	case isSending && role != cluster.RoleMetadata && strings.Contains(strings.Join(stack, " "), "/lab/linksim."):
 		return purposeWrites
 	case activity == activityComputing && strings.HasPrefix(own, "lab/linksim."):
 		return purposeEmulator

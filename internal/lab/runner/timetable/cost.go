@@ -118,13 +118,18 @@ func (f *formatter) writeMachines() {
 func (f *formatter) writeOwners() {
 	f.beginTable("Product, load generator and test bed",
 		"Busy cores, and in parentheses threads that waited for a core. The test bed is the emulator and the "+
-			"measurement inside the processes, and all else on the hosts, such as tunnels. Packets beyond the writes are mostly acknowledgements.",
+			"measurement inside the processes, and all else on the hosts, such as tunnels. Packets beyond the writes are mostly acknowledgements. "+
+			"All TCP packets include a tunnel's own; link packets are those sent on the device that connects the hosts.",
 		"Phase", "Servers", "Directory nodes", "etcd", "Load generator", "Test bed inside", "Test bed outside",
-		"Product writes/s", "Load writes/s", "All TCP packets/s", "Lost/s")
+		"Product writes/s", "Load writes/s", "All TCP packets/s", "Lost/s", "Link packets/s", "Server context switches/s",
+		"Load context switches/s")
 	for index, phase := range f.phases {
 		seconds := f.getSeconds(index)
 		formatCores := func(microseconds float64) string {
 			return formatNumber(divide(microseconds/microsecondsPerSecond, seconds))
+		}
+		getSwitchRate := func(role cluster.Role) float64 {
+			return divide(float64(f.roles[index][role][telemetry.CounterSwitches]), seconds)
 		}
 		cells := []any{phase.formatLabel()}
 		product, load, testBed := f.sumOwners(index)
@@ -135,7 +140,8 @@ func (f *formatter) writeOwners() {
 		sum, _ := f.sumMachines(phase.From, phase.To)
 		outside := max(float64(sum.getBusyTime())*microsecondsPerTick-product.cpu-load.cpu-testBed.cpu, 0)
 		f.writeRow(append(cells, formatCores(testBed.cpu), formatCores(outside), divide(product.writes, seconds), divide(load.writes, seconds),
-			divide(float64(sum[columnPackets]), seconds), divide(float64(sum[columnLosses]), seconds))...)
+			divide(float64(sum[columnPackets]), seconds), divide(float64(sum[columnLosses]), seconds),
+			divide(float64(sum[columnLinkPackets]), seconds), getSwitchRate(cluster.RoleServer), getSwitchRate(RoleWorker))...)
 	}
 }
 
@@ -173,10 +179,12 @@ func (f *formatter) writePurposes() {
 	}
 }
 
-// computePurposeCost returns the servers' cost of purposes. The time of socket writes is divided by their count. With
-// hasOverhead, the time that serves all purposes is divided in proportion to theirs.
+// computePurposeCost returns the servers' cost of purposes. The time of socket writes is divided by their count, and
+// that of the peer transport by the count of writes between nodes. With hasOverhead, the time that serves all purposes is
+// divided in proportion to theirs.
 func computePurposeCost(costs map[string]cost, hasOverhead bool, purposes ...string) cost {
 	var selected, specific, shared cost
+	var peerWrites, selectedPeerWrites float64
 	for purpose, amount := range costs {
 		switch {
 		case isTestBed(purpose):
@@ -185,10 +193,17 @@ func computePurposeCost(costs map[string]cost, hasOverhead bool, purposes ...str
 		default:
 			specific = specific.addScaled(amount, 1)
 		}
-		if slices.Contains(purposes, purpose) {
+		isSelected := slices.Contains(purposes, purpose)
+		if isSelected {
 			selected = selected.addScaled(amount, 1)
 		}
+		if slices.Contains([]string{purposeSave, purposeHolderControl, purposeHeartbeats, purposeReplica, purposeProofs}, purpose) {
+			if peerWrites += amount.writes; isSelected {
+				selectedPeerWrites += amount.writes
+			}
+		}
 	}
+	selected.cpu += costs[purposePeers].cpu * divide(selectedPeerWrites, peerWrites)
 	selected.cpu += costs[purposeWrites].cpu * divide(selected.writes, specific.writes+shared.writes)
 	if hasOverhead {
 		selected.cpu *= 1 + divide(shared.cpu, specific.cpu)
@@ -201,7 +216,7 @@ func (f *formatter) writeUnitCosts() {
 		"The servers' microseconds for its purposes (with their part of garbage collection, scheduler and transport); writes; bytes. "+
 			"A save includes the heartbeats. Copy and replica divide the same cost, with proofs: by the copied segments, and by the seconds of all "+
 			"replicas, origins included. The last column divides everything by the deliveries.",
-		"Phase", "Deliveries/s", "Saves/s", "Copies/s", "Delivery", "Save", "Copy", "Replica", "Handshake", "Product µs; load µs; packets")
+		"Phase", "Deliveries/s", "Saves/s", "Copies/s", "Delivery", "Save", "Copy", "Replica", "Handshake", "Product µs; load µs; TCP packets; link packets")
 	for index := 1; index < len(f.phases); index++ {
 		servers, seconds, costs := f.roles[index][cluster.RoleServer], f.getSeconds(index), f.listCosts(index, cluster.RoleServer)
 		deliveries, saves := f.sumCounter(index, telemetry.CounterDeliveries), f.sumCounter(index, telemetry.CounterSaves)
@@ -222,6 +237,6 @@ func (f *formatter) writeUnitCosts() {
 			formatCost(float64(servers[counterReplicaSeconds]), purposeReplica, purposeProofs),
 			formatCost(float64(servers[telemetry.CounterHandshakes]), purposeHandshakes),
 			formatNumber(divide(product.cpu, deliveries))+"; "+formatNumber(divide(load.cpu, deliveries))+"; "+
-				formatNumber(divide(float64(sum[columnPackets]), deliveries)))
+				formatNumber(divide(float64(sum[columnPackets]), deliveries))+"; "+formatNumber(divide(float64(sum[columnLinkPackets]), deliveries)))
 	}
 }

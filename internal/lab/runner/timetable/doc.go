@@ -10,9 +10,10 @@
 // # Sources
 //
 //   - Requests: Each worker records all of its requests.
-//   - Hosts: The kernel's counters of the cores that the lab may use, and of TCP, once a second.
+//   - Hosts: The kernel's counters of the cores that the lab may use, of TCP and of the link to the other hosts, once a second.
 //   - Processes: CPU time, run queue time and socket writes, from the telemetry samples. They lag by up to half a second.
 //   - Purposes: CPU profiles of a sample of the processes, one for each phase. They divide the exact CPU time of their role.
+//     They lack the runtime's monitor thread and the workers of io_uring, whose time is thus spread over all purposes.
 //
 // Each host sums its processes by phase and role, so its result grows by a fixed amount, whatever the fleet's size.
 package timetable

@@ -77,6 +77,10 @@ func (f *formatter) writeFinishes() {
 					causes.AddCount(f.findCause(group, finish), 1)
 				}
 			}
+			// A slow request can complete just after its timeout, which makes a resume of no duration. A real one is a join.
+			if fastestJoin := f.requests.getGroup(index, KindJoin).Latency.ComputeQuantile(0); kind == KindResume && !fastestJoin.IsInfinite() {
+				fastest = max(fastest, time.Duration(float64(fastestJoin)*float64(time.Millisecond)))
+			}
 			formatQuantile := func(quantile float64) string {
 				return formatSeconds(finishes[findQuantileIndex(quantile, len(finishes))].Last.getEndTime(), -phase.From)
 			}

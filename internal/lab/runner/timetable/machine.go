@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"bitlark.example/bitlark/internal/lab/runner/plan"
 	"bitlark.example/bitlark/internal/lab/runner/telemetry"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -26,6 +29,8 @@ const (
 	columnPackets
 	// columnLosses counts retransmits and drops.
 	columnLosses
+	// columnLinkPackets counts the packets sent on the device that leads to the other hosts.
+	columnLinkPackets
 	columnCount
 )
 
@@ -55,12 +60,14 @@ type Machine struct {
 }
 
 // SampleMachine samples until ctx ends. A second in which it could not run is empty, and counts in the next.
-func SampleMachine(ctx context.Context) (Machine, error) {
+// peerHost is another host of the run, if it has several.
+func SampleMachine(ctx context.Context, peerHost string) (Machine, error) {
+	device := findRouteDevice(ctx, peerHost)
 	machine := Machine{FirstSecond: time.Now().Unix()}
-	previous, err := readMachineTotals()
+	previous, err := readMachineTotals(device)
 	for err == nil && timing.SleepFor(ctx, time.Until(time.Unix(machine.FirstSecond+int64(len(machine.Seconds))+1, 0))) {
 		var totals machineSecond
-		totals, err = readMachineTotals()
+		totals, err = readMachineTotals(device)
 		second := totals
 		second.addScaled(previous, -1)
 		for machine.FirstSecond+int64(len(machine.Seconds))+1 < time.Now().Unix() {
@@ -73,7 +80,26 @@ func SampleMachine(ctx context.Context) (Machine, error) {
 	return machine, err
 }
 
-func readMachineTotals() (machineSecond, error) {
+// findRouteDevice returns the name of the network device whose address reaches host, or "" if that is unknown. It sends no packet to host.
+func findRouteDevice(ctx context.Context, host string) string {
+	socket, err := new(net.Dialer).DialContext(ctx, "udp", net.JoinHostPort(host, strconv.Itoa(plan.ClockPort)))
+	if err != nil {
+		return ""
+	}
+	defer socket.Close()
+	devices, _ := net.Interfaces()
+	for _, device := range devices {
+		addresses, _ := device.Addrs()
+		for _, address := range addresses {
+			if subnet, isIP := address.(*net.IPNet); isIP && subnet.IP.Equal(socket.LocalAddr().(*net.UDPAddr).IP) {
+				return device.Name
+			}
+		}
+	}
+	return ""
+}
+
+func readMachineTotals(device string) (machineSecond, error) {
 	system, systemErr := procfs.NewDefaultFS()
 	self, selfErr := procfs.Self()
 	if err := errors.Join(systemErr, selfErr); err != nil {
@@ -83,6 +109,8 @@ func readMachineTotals() (machineSecond, error) {
 	status, statusErr := self.NewStatus()
 	network, networkErr := telemetry.ReadHostTotals()
 	totals := machineSecond{columnPackets: int64(network.SentPacketCount), columnLosses: int64(network.RetransmitCount + network.DropCount)}
+	devices, devicesErr := self.NetDev()
+	totals[columnLinkPackets] = int64(devices[device].TxPackets)
 	for index, core := range stat.CPU {
 		if slices.Contains(status.CpusAllowedList, uint64(index)) {
 			for column, seconds := range []float64{core.User + core.Nice, core.System, core.IRQ + core.SoftIRQ, core.Iowait, core.Steal, core.Idle} {
@@ -93,7 +121,7 @@ func readMachineTotals() (machineSecond, error) {
 	if pressure, err := system.PSIStatsForResource("cpu"); err == nil && pressure.Some != nil { // Not every kernel has it.
 		totals[columnPressure] = int64(pressure.Some.Total / 10_000)
 	}
-	return totals, errors.Join(statErr, statusErr, networkErr)
+	return totals, errors.Join(statErr, statusErr, networkErr, devicesErr)
 }
 
 // sumSeconds returns the sum and the count of the seconds that begin within [from, to), in Unix time.

@@ -2,6 +2,7 @@ package timetable
 
 import (
 	"encoding/json"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -105,6 +106,29 @@ func TestFaultCountsOnlyEarlyFailuresAndShowsUnservedOnes(t *testing.T) {
 	expectRows(t, input, "| 20 s partition | resume | 2 | 1.00 | 3.00 | never | never | 1 x fault |", "| 1001; unserved (4) |", "| 2 of 3 |")
 }
 
+func TestResumeLimitIsAtLeastTheFastestJoin(t *testing.T) {
+	p := newPlan(t)
+	input := Input{Plan: p}
+	input.Requests.RecordRequest(ListPhases(p), 0, KindResume, Request{22 * time.Second, 0, workload.None}, nil)
+	input.Requests.RecordRequest(ListPhases(p), 0, KindJoin, Request{22 * time.Second, time.Second / 5, workload.None}, nil)
+	expectRows(t, input, "| 20 s partition | resume | 1 | 0.20 |")
+}
+
+func TestPeerTransportIsDividedByWritesBetweenNodes(t *testing.T) {
+	costs := map[string]cost{purposeDelivery: {writes: 96}, purposeSave: {writes: 1}, purposeProofs: {writes: 3}, purposePeers: {cpu: 400}}
+	for purpose, expected := range map[string]float64{purposeDelivery: 0, purposeSave: 100, purposeProofs: 300} {
+		if actual := computePurposeCost(costs, true, purpose).cpu; actual != expected {
+			t.Errorf("CPU time of %s = %v, expected %v", purpose, actual, expected)
+		}
+	}
+}
+
+func TestRouteDeviceOfLoopbackAddress(t *testing.T) {
+	if device, err := net.InterfaceByName(findRouteDevice(t.Context(), "127.0.0.1")); err != nil || device.Flags&net.FlagLoopback == 0 {
+		t.Errorf("device of 127.0.0.1 = %v, %v, expected the loopback device", device, err)
+	}
+}
+
 func TestJoinSplitAddsUp(t *testing.T) {
 	p := newPlan(t)
 	input := Input{Plan: p, Hosts: []*HostRecord{newRecord(p, 0, machineSecond{})}}
@@ -127,13 +151,14 @@ func TestCostsScaleProfilesToExactTime(t *testing.T) {
 	p := newPlan(t)
 	second := machineSecond{
 		columnUser: 80, columnSystem: 40, columnInterrupt: 10, columnDiskWait: 4, columnStolen: 6, columnIdle: 60, columnPressure: 25, columnPackets: 700,
+		columnLinkPackets: 300,
 	}
 	profiled, other := newRecord(p, 0, second), newRecord(p, 1, second)
 	// In the raid's 10 s, each host's servers take 5 s. One has a profile, of half of that time.
 	totals := telemetry.Counters{
 		telemetry.CounterUserTime: 3e6, telemetry.CounterSystemTime: 2e6, telemetry.CounterRunQueueTime: 1e6,
-		telemetry.CounterCopiedBytes: 250 * 1500,
-		"writes/client":              1000, "bytes/client": 8e5, "writes/ingest-save-0": 500, "bytes/ingest-save-0": 1e5, "writes/replica-control": 500,
+		telemetry.CounterCopiedBytes: 250 * 1500, telemetry.CounterSwitches: 50,
+		"writes/client": 1000, "bytes/client": 8e5, "writes/ingest-save-0": 500, "bytes/ingest-save-0": 1e5, "writes/replica-control": 500,
 	}
 	for _, record := range []*HostRecord{profiled, other} {
 		addCounters(record.Roles[raidPhase], cluster.RoleServer, totals)
@@ -148,9 +173,9 @@ func TestCostsScaleProfilesToExactTime(t *testing.T) {
 	})
 	expectRows(t, Input{Plan: p, Hosts: []*HostRecord{profiled, other}, Limits: &limit.Report{Delivery: limit.Cost{Microseconds: 90}}},
 		"| 10 s raid | 10.0 | 40.0 | 10.0 | 15.0 | 2.0 | 3.0 | 30.0 | 25.0 | 0 |",
-		"| 10 s raid | 0.9 (0.2) | 0 (0) | 0 (0) | 0.4 (0) | 0.1 | 1.2 | 400 | 0 | 1400 | 0 |",
+		"| 10 s raid | 0.9 (0.2) | 0 (0) | 0 (0) | 0.4 (0) | 0.1 | 1.2 | 400 | 0 | 1400 | 0 | 600 | 10.0 | 0 |",
 		"| server | garbage collection | 0 | 0 | 0 | 0 | 300 | 0 | 0 |",
-		"| 10 s raid | 200 | 20.0 | 50.0 | 1500 (2250); 1.0; 800 | 12500 (18750); 5.0; 1000 | 1000 (1500); 2.0; 0 |  |  | 4500; 2000; 7.0 |",
+		"| 10 s raid | 200 | 20.0 | 50.0 | 1500 (2250); 1.0; 800 | 12500 (18750); 5.0; 1000 | 1000 (1500); 2.0; 0 |  |  | 4500; 2000; 7.0; 3.0 |",
 		"| delivery | 90.0 | 0 | 0 | 0 | 0 | 2250 | 1.0 | 25.0 |", "| cores | 0.003 |  |  |  |  | 0.15 |  | 50.0 |")
 }
 
@@ -193,6 +218,11 @@ func TestStacksAreClassified(t *testing.T) {
 		{systemCall + "internal/poll.(*FD).Write ~streamlog/segmentlog.writeBatch", purposeSave, activityDisk},
 		{systemCall + "crypto/tls.(*Conn).handshakeContext ~transport/httpserver.(*connection).runHandshake", purposeHandshakes, activityKernel},
 		{"~replica.(*Replica).addProof ~streamlog.(*Service).handleTick", purposeProofs, activityComputing},
+		{"~transport/rawsocket.(*Conn).writeBytes ~lab/linksim.(*Emulator).handleTimer", purposeWrites, activityComputing},
+		{"~metadata.EntryHeader.FindSection ~streamlog.effects.WriteEntry", purposeSave, activityComputing},
+		{"~jsonfile.ReplaceFile ~metadata.(*Membership).Run", purposeState, activityComputing},
+		{"~cluster.NewRoster ~metadata.(*Membership).Run", purposeEtcd, activityComputing},
+		{"~transport/peer.readFrame ~transport/peer.(*session).runSession", purposePeers, activityComputing},
 		{"runtime.futex runtime.schedule", purposeRuntime, activityKernel},
 	} {
 		stack := strings.Fields(strings.ReplaceAll(c.stack, "~", modulePrefix+"internal/"))
