@@ -164,7 +164,8 @@
 // Slowness must not add copies. Each consecutive silent or stalled timeout of a running replica extends the next by
 // timeoutIncrement, up to maxTimeoutCount times, so a replica whose sources are all slow settles on one. While a server
 // or its source lacks CPU time, the extension is at least saturationExtension, and half of that for a first answer. It
-// also postpones probes. A segment that a former source still delivers is accepted.
+// also postpones probes. A segment that a former source still delivers is accepted. A source drops a whole segment that has
+// waited maxQueueTime in its queue, unless it is the newest of a current subscription.
 //
 // A source that answers without fresh proofs is either partitioned or waiting for a takeover, like every other server.
 // So its subscriber stays, and probes the other candidates every probeInterval. Probes start at a proof age of

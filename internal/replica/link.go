@@ -188,13 +188,14 @@ func (l *link) openSegmentConnection() {
 }
 
 func (l *link) sendSegment(key cluster.ReplicaKey, sent *segment.Segment) {
-	l.sendRemainder(key, sent, 0)
+	l.sendRemainder(key, sent, 0, nil)
 }
 
 // sendPayload sends one message on the segment connection. The peer discards one with an empty header.
-func (l *link) sendPayload(header *replicapb.Segment, payload []byte) {
+// isExpired, unless nil, decides whether the message is dropped after its wait in the queue.
+func (l *link) sendPayload(header *replicapb.Segment, payload []byte, isExpired func() bool) {
 	l.usesSegments.Store(true)
-	if !l.hub.segmentMessenger.SendMessage(l.peer, header, payload) {
+	if !l.hub.segmentMessenger.SendExpiringMessage(l.peer, header, payload, isExpired) {
 		l.handleOverflow()
 	}
 }

@@ -83,14 +83,14 @@ func (r *Replica) addPart(added *segment.Part) {
 	}
 }
 
-// sendRemainder sends the segment sent without its first omittedCount parts.
-func (l *link) sendRemainder(key cluster.ReplicaKey, sent *segment.Segment, omittedCount int) {
+// sendRemainder sends the segment sent without its first omittedCount parts. isExpired is that of sendPayload.
+func (l *link) sendRemainder(key cluster.ReplicaKey, sent *segment.Segment, omittedCount int, isExpired func() bool) {
 	header, body := encodeSegment(key, l.hub.clock.backdateSegment(sent), l.getAnchor()), sent.Body
 	for _, part := range sent.Parts[:min(omittedCount, len(sent.Parts))] {
 		header.OmittedPartCount, body = header.OmittedPartCount+1, body[part.Size:]
 	}
 	l.isWarm.Store(true)
-	l.sendPayload(header, body)
+	l.sendPayload(header, body, isExpired)
 }
 
 // announceParts closes changed, which is the PartsChanged of previous. The waiters get a grant for the bytes that next adds.

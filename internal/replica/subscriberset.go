@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -15,6 +17,8 @@ type subscriber struct {
 	// newestNumber is the newest segment that the subscriber holds or was sent.
 	newestNumber uint64
 	parts        partPosition
+	// minNeededNumber is the newest segment that was sent, and above all once the subscription has ended. The link's writer reads it.
+	minNeededNumber atomic.Uint64
 	// prefetchedNumbers were fetched at prefetchedAt because of needsPredecessors.
 	needsPredecessors bool
 	prefetchedNumbers []uint64
@@ -29,11 +33,15 @@ func (s *subscriber) sendNewSegment(key cluster.ReplicaKey, sent *segment.Segmen
 		return false
 	}
 	s.newestNumber = sent.Number
+	s.minNeededNumber.Store(sent.Number)
 	if s.parts.number == sent.Number {
-		s.link.sendRemainder(key, sent, s.parts.count)
-	} else {
-		s.link.sendSegment(key, sent)
+		s.link.sendRemainder(key, sent, s.parts.count, nil)
+		return true
 	}
+	queuedAt := time.Now()
+	s.link.sendRemainder(key, sent, 0, func() bool {
+		return sent.Number < s.minNeededNumber.Load() && time.Since(queuedAt) > maxQueueTime
+	})
 	return true
 }
 
@@ -51,7 +59,7 @@ func (s *subscriber) sendNewParts(key cluster.ReplicaKey, open *OpenSegment) {
 		described := s.link.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt})
 		header := encodeSegment(key, described, s.link.getAnchor())
 		header.Part = encodePart(part.PartInfo)
-		s.link.sendPayload(header, part.Body)
+		s.link.sendPayload(header, part.Body, nil)
 	}
 }
 
@@ -81,6 +89,7 @@ func (s *subscriberSet) addSubscriber(id cluster.NodeID, afterNumber uint64, par
 
 func (s *subscriberSet) removeSubscriber(id cluster.NodeID) {
 	if removed := s.byID[id]; removed != nil {
+		removed.minNeededNumber.Store(math.MaxUint64)
 		removed.link.subscriptionCount.Add(-1)
 		delete(s.byID, id)
 		s.updateCopyBps()

@@ -67,8 +67,10 @@ const (
 	maxTimeoutCount  = 4
 	// saturationExtension is the least extension while this server or its source lacks CPU time.
 	saturationExtension = silenceTimeout
-	sourceRetryDelay    = 300 * time.Millisecond
-	failureRetention    = 10 * time.Second
+	// maxQueueTime drops a queued segment that has a successor, or whose subscription has ended. No live viewer may get it any more.
+	maxQueueTime     = timeouts.FreshnessBound
+	sourceRetryDelay = 300 * time.Millisecond
+	failureRetention = 10 * time.Second
 )
 
 // Probes.

@@ -49,12 +49,12 @@ func (h *Hub) warmGateways(now time.Time) {
 			link.keptAliveAt = now
 			link.isGateway.Store(true)
 			link.sendClockReading()
-			link.sendPayload(&replicapb.Segment{}, nil)
+			link.sendPayload(&replicapb.Segment{}, nil, nil)
 		} else if byteCount > 2*link.warmUpBytes && link.isConnected() {
 			link.isWarm.Store(true)
 			link.warmUpBytes = byteCount
 			for ; byteCount > 0; byteCount -= len(sample.Body) {
-				link.sendPayload(&replicapb.Segment{}, sample.Body)
+				link.sendPayload(&replicapb.Segment{}, sample.Body, nil)
 			}
 		}
 	}

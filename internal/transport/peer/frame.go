@@ -26,6 +26,8 @@ type frame struct {
 	kind    byte
 	header  []byte
 	payload []byte
+	// isExpired is nil, or that of Messenger.SendExpiringMessage.
+	isExpired func() bool
 }
 
 func (f frame) getSize() int { return len(f.header) + len(f.payload) }

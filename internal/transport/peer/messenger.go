@@ -69,6 +69,12 @@ func NewMessenger(network *Network, protocol string, handler Handler) *Messenger
 // returns false if the queue of to is full or Run has stopped. The payload is not copied and
 // must not change afterwards.
 func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload []byte) bool {
+	return m.SendExpiringMessage(to, header, payload, nil)
+}
+
+// SendExpiringMessage is SendMessage for a message that is dropped if isExpired returns true at the head of the queue.
+// isExpired may be nil. It must not block.
+func (m *Messenger) SendExpiringMessage(to cluster.NodeID, header proto.Message, payload []byte, isExpired func() bool) bool {
 	encoded, err := encodeHeader(header)
 	if err != nil {
 		m.network.options.Logger.Error("peer message cannot be encoded", "protocol", m.protocol, "error", err)
@@ -80,7 +86,7 @@ func (m *Messenger) SendMessage(to cluster.NodeID, header proto.Message, payload
 		current = m.startSession(to, nil)
 	}
 	m.mu.Unlock()
-	return current != nil && current.enqueueFrame(frame{kind: frameMessage, header: encoded, payload: payload})
+	return current != nil && current.enqueueFrame(frame{kind: frameMessage, header: encoded, payload: payload, isExpired: isExpired})
 }
 
 // encodeHeader prefers the encoder that protoc-gen-go-vtproto has generated, which uses no reflection.

@@ -239,9 +239,13 @@ func (s *session) writeBatch(activity *activityWriter, frames []frame) error {
 	defer writers.Put(writer)
 	defer writer.Reset(nil)
 	now := s.getTime()
-	s.lastWriteAt.Store(now)
-	s.owesAnswer.Store(false)
 	for index, message := range frames {
+		if message.isExpired != nil && message.isExpired() {
+			s.releaseFrame(&frames[index])
+			continue
+		}
+		s.lastWriteAt.Store(now)
+		s.owesAnswer.Store(false)
 		if message.kind == frameMessage {
 			s.lastMessageAt.Store(now)
 		}
