@@ -139,7 +139,8 @@
 // The candidates are the directory's sources, then the nearer origin and the other one, each after its gateways. A
 // gateway itself, and a running replica that has no subscribers and loses a source in another region, go to the origin
 // directly. A replica takes the first candidate that has not failed within failureRetention, else the one that failed
-// longest ago, and then also asks the directory again. Servers without an etcd lease come last.
+// longest ago, and then also asks the directory again. Servers without an etcd lease come last, and one
+// whose next dial is delayed after a refusal is left out.
 //
 // A source fails for one of these reasons, which label its metric:
 //

@@ -338,3 +338,15 @@ func TestNewSourceWarmsItsConnectionWithOneSegment(t *testing.T) {
 		}
 	})
 }
+
+func TestSourceChangeDoesNotWaitForTheRedialOfARefusingServer(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.killServer("e")
+		for range 10 * time.Second / tickInterval { // The delay of the redials reaches its maximum.
+			c.hubs["b"].getLink("e").sendClockReading()
+			time.Sleep(tickInterval)
+		}
+		c.startReplica("b", "e", "owner")
+		assertEqual(t, "first source", c.getReport("b").Source, "owner")
+	})
+}

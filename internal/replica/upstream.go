@@ -44,7 +44,11 @@ func (r *Replica) selectSource(now time.Time) {
 		return
 	}
 	r.upstream.expireFailures(now)
-	selected, needsLookup := r.upstream.selectCandidate(r.listCandidates(), now)
+	// A subscription would wait for the next dial, and then probably fail.
+	candidates := slices.DeleteFunc(r.listCandidates(), func(listed candidate) bool {
+		return r.hub.controlMessenger.IsRedialDelayed(listed.server)
+	})
+	selected, needsLookup := r.upstream.selectCandidate(candidates, now)
 	if needsLookup {
 		r.refreshLocation(now)
 	}

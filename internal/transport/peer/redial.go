@@ -20,6 +20,15 @@ const (
 type dialFailure struct {
 	bootID             cluster.BootID
 	startedAt, endedAt time.Time
+	redialAt           time.Time
+}
+
+// IsRedialDelayed reports whether the latest dial to peer has failed, and a message would wait for the next.
+func (m *Messenger) IsRedialDelayed(peer cluster.NodeID) bool {
+	m.mu.Lock()
+	failure := m.dialFailures[peer]
+	m.mu.Unlock()
+	return time.Now().Before(failure.redialAt) && failure.bootID == m.getBootID(peer)
 }
 
 // waitForRedial spaces the dial of s, which has ended, and the next one. A connection from the peer, or
@@ -27,7 +36,7 @@ type dialFailure struct {
 func (s *session) waitForRedial(dialedAt time.Time) {
 	m := s.messenger
 	bootID := m.getBootID(s.peer)
-	redialAt := dialedAt.Add(m.recordDial(s.peer, bootID, s.hasReceived.Load()))
+	redialAt := m.recordDial(s.peer, bootID, dialedAt, s.hasReceived.Load())
 	for time.Now().Before(redialAt) && timing.SleepFor(m.lifetime, min(time.Until(redialAt), minRedialInterval)) {
 		m.mu.Lock()
 		_, isFailing := m.dialFailures[s.peer]
@@ -43,20 +52,20 @@ func (m *Messenger) getBootID(peer cluster.NodeID) cluster.BootID {
 	return member.BootID
 }
 
-// recordDial returns the interval from the dial of a session that has ended to the next dial.
-func (m *Messenger) recordDial(peer cluster.NodeID, bootID cluster.BootID, hasReceived bool) time.Duration {
+// recordDial returns the time of the dial that may follow that of a session that has ended.
+func (m *Messenger) recordDial(peer cluster.NodeID, bootID cluster.BootID, dialedAt time.Time, hasReceived bool) time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, failure := time.Now(), m.dialFailures[peer]
 	if hasReceived {
 		delete(m.dialFailures, peer)
-		return minRedialInterval
+		return dialedAt.Add(minRedialInterval)
 	}
 	if failure.bootID != bootID || now.Sub(failure.endedAt) > 2*maxRedialInterval {
 		failure = dialFailure{bootID: bootID, startedAt: now}
 	}
-	failure.endedAt = now
-	m.dialFailures[peer] = failure
 	limit := min(now.Sub(failure.startedAt)/redialIntervalRatio, maxRedialInterval)
-	return max(limit-rand.N(limit/2+1), minRedialInterval)
+	failure.endedAt, failure.redialAt = now, dialedAt.Add(max(limit-rand.N(limit/2+1), minRedialInterval))
+	m.dialFailures[peer] = failure
+	return failure.redialAt
 }
