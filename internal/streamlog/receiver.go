@@ -38,9 +38,16 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 	}
 }
 
+// maxGeneratedDecoderBytes bounds the nesting of Segment, and so the stack, because the generated decoder has no limit of depth.
+const maxGeneratedDecoderBytes = 256 << 10
+
 // decodeMessage rejects an open segment that this server could not continue after a takeover.
 func decodeMessage(header []byte, message *logpb.Message) error {
-	if err := proto.Unmarshal(header, message); err != nil {
+	decode := message.UnmarshalVT
+	if len(header) > maxGeneratedDecoderBytes {
+		decode = func(header []byte) error { return proto.Unmarshal(header, message) }
+	}
+	if err := decode(header); err != nil {
 		return err
 	}
 	entry := cmp.Or(message.GetAppend().GetSegment(), message.GetPrepare().GetTail(), message.GetTailReport().GetNewest(),

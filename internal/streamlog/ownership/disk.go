@@ -7,8 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
 )
@@ -87,10 +85,10 @@ func (w *window) reserveEntry(added *entry) *entry {
 
 func (w *window) writeEntry(key segmentlog.Key, added *entry, body []byte) {
 	s := w.stream
-	header, err := proto.Marshal(&logpb.StoredSegment{
+	header, err := (&logpb.StoredSegment{
 		Segment: logpb.EncodeSegment(added.EntryHeader), Saved: added.saved, Checkpoint: logpb.EncodeCheckpoint(s.record.GetCheckpoint()),
 		HolderEpoch: max(added.holderEpoch, s.record.Epoch),
-	})
+	}).MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("encode segment %d of stream %q: %v", added.GetPosition(), s.name, err))
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
@@ -133,7 +131,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 	var commitMarkers []func()
 	for _, stored := range options.Entries {
 		var header logpb.StoredSegment
-		if err := proto.Unmarshal(stored.Metadata, &header); err != nil {
+		if err := header.UnmarshalVT(stored.Metadata); err != nil {
 			return nil, fmt.Errorf("decode metadata of log entry %v: %w", stored.Key, err)
 		}
 		if stored.Epoch == commitMarkerEpoch {
