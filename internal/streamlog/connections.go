@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/transport/peer"
 )
 
-// saveConnectionCount is the number of connections that carry the saves of two servers, and the number for their forwarded uploads.
+// saveConnectionCount is the number of connections that carry the saves from one server to another, and the number for its forwarded uploads.
 // One carries a TCP window in each round trip, which is under 1 Gbit/s between continents. The streams of one pair
 // can exceed that after a takeover.
 const saveConnectionCount = 4
@@ -26,6 +27,12 @@ func computeConnectionIndex(stream string) uint32 {
 	return crc32.ChecksumIEEE([]byte(stream)) % saveConnectionCount
 }
 
-func (s *Service) getSaveMessenger(stream string) *peer.Messenger {
-	return s.saves[computeConnectionIndex(stream)]
+// getSaveMessenger returns the messenger for the bodies of stream that go from sender to recipient. Each direction has its own
+// connections, so an AppendAck can return on that of its Append without a wait behind bodies. It then carries TCP's acknowledgement too.
+func (s *Service) getSaveMessenger(stream string, sender, recipient cluster.NodeID) *peer.Messenger {
+	index := computeConnectionIndex(stream)
+	if sender > recipient {
+		index += saveConnectionCount
+	}
+	return s.saves[index]
 }

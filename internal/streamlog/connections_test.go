@@ -56,3 +56,40 @@ func expectTimelySavesOnLimitedConnections(t *testing.T, entryIndex int) {
 		publishers.Wait()
 	})
 }
+
+func TestAcknowledgementDoesNotWaitBehindTheBodiesOfTheBackup(t *testing.T) {
+	const streamCount, transferTime = 16, time.Second
+	runInBubble(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Outlasts the sleeps of the connections.
+		c, timePerByte := startCluster(t, 2, 1), new(atomic.Int64)
+		c.fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn { return slowPathConn{connection, timePerByte} }
+		uploadSegment := func(ownerIndex, streamIndex int, index uint64, byteCount int) {
+			_, err := c.servers[ownerIndex].UploadSegment(t.Context(), ingest.Upload{
+				Stream: fmt.Sprint("stream-", ownerIndex, "-", streamIndex), Key: testKey, BroadcastID: "a", Index: index,
+				Duration: 8 * time.Second, Body: make([]byte, byteCount),
+			})
+			if err != nil {
+				t.Errorf("upload %d of stream %d of server %d = %v, expected nil", index, streamIndex, ownerIndex, err)
+			}
+		}
+		for streamIndex := range streamCount {
+			uploadSegment(0, streamIndex, 0, 1)
+			uploadSegment(1, streamIndex, 0, 1)
+		}
+		time.Sleep(8 * time.Second)
+		timePerByte.Store(int64(transferTime / testMaxSegmentBytes))
+		var publishers sync.WaitGroup
+		defer publishers.Wait()
+		for streamIndex := range streamCount / 2 {
+			publishers.Go(func() { uploadSegment(1, streamIndex, 1, testMaxSegmentBytes) })
+		}
+		time.Sleep(transferTime / 10)
+		startedAt := time.Now()
+		for streamIndex := range streamCount {
+			uploadSegment(0, streamIndex, 1, 1)
+		}
+		if delay := time.Since(startedAt); delay >= transferTime/2 {
+			t.Errorf("%d small uploads took %v, expected less than %v", streamCount, delay, transferTime/2)
+		}
+	})
+}

@@ -39,10 +39,12 @@ func (s *Service) sendMessage(to cluster.NodeID, message *logpb.Message, payload
 	var messenger *peer.Messenger
 	switch message.Kind.(type) {
 	case *logpb.Message_Append, *logpb.Message_TailReport:
-		messenger = s.getSaveMessenger(message.Stream)
+		messenger = s.getSaveMessenger(message.Stream, s.options.Self.ID, to)
+	case *logpb.Message_AppendAck:
+		messenger = s.getSaveMessenger(message.Stream, to, s.options.Self.ID)
 	case *logpb.Message_Prepare:
 		// The copy on the save connection opens it. The other does not wait behind segment bodies.
-		messenger = s.getSaveMessenger(message.Stream)
+		messenger = s.getSaveMessenger(message.Stream, s.options.Self.ID, to)
 		if len(payload) == 0 {
 			s.control.SendMessage(to, message, nil)
 		}

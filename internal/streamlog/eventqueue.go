@@ -15,8 +15,8 @@ const (
 	// classControl has the ticks, pings and pongs, so the failure detector does not wait for
 	// the work that it judges. Their cost grows with the streams, so they get at most half of the time while other events wait.
 	classControl eventClass = iota
-	// classMessage has the other messages of the heartbeat connections, and the answers of the metadata store.
-	// They end saves and takeovers, whose budgets bound them.
+	// classMessage has the other messages of the heartbeat connections, the acknowledgements of appends, and the answers
+	// of the metadata store. They end saves and takeovers, whose budgets bound them.
 	classMessage
 	// classProgress continues work that has begun, or only reads the node's state.
 	classProgress

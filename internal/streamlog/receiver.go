@@ -33,6 +33,8 @@ func (r receiver) HandleMessage(from cluster.NodeID, header, payload []byte) {
 		s.handleLeaseAnswer(from, kind.LeaseAnswer)
 	case *logpb.Message_Ping, *logpb.Message_Pong:
 		s.postHeartbeat(from, message)
+	case *logpb.Message_AppendAck: // It ends a save, although its connection carries bodies.
+		s.postToNode(classMessage, func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, nil) })
 	default:
 		s.postToNode(r.class, func(node *ownership.Node, now time.Time) { node.HandleMessage(now, from, message, payload) })
 	}

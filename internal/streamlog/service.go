@@ -193,7 +193,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.control = peer.NewMessenger(options.Network, "ingest-control", receiver{s, classMessage})
-	s.saves = newMessengers(options.Network, "ingest-save", saveConnectionCount, receiver{s, classProgress})
+	s.saves = newMessengers(options.Network, "ingest-save", 2*saveConnectionCount, receiver{s, classProgress})
 	s.repairs = newMessengers(options.Network, "ingest-repair", ownership.RepairConnectionCount, repairReceiver{receiver{s, classRepair}})
 	s.holders = newHolderPool(options.Network, options.Self.ID, localHolder{s})
 	s.fetchReporter = newFetchReporter(s.holders, s.listPinTargets)

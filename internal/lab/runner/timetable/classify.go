@@ -27,8 +27,8 @@ const (
 	purposeEtcd       = "etcd"
 	purposeGarbage    = "garbage collection"
 	purposeClients    = "clients"
-	// purposeHolderControl is the writes of one connection between holders, which carries all three.
-	purposeHolderControl = "pings, acks, assignments"
+	// purposeHolderControl is the writes of one connection between holders, which carries both.
+	purposeHolderControl = "pings, assignments"
 	// purposeWrites is the system calls with which the emulator sends the bytes of all purposes, after their delay.
 	purposeWrites = "socket writes"
 	// purposePeers is the reads and the queues of the connections between nodes, for all of their protocols.
