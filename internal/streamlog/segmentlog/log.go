@@ -145,8 +145,8 @@ func (l *Log) readEntryInto(buffer []byte, key Key) (Entry, error) {
 
 var errChecksumMismatch = errors.New("checksum mismatch")
 
-// readBody also compares the stored header, so that damage there is repaired before a restart
-// depends on it.
+func (r *record) getEndOffset() int64 { return r.offset + r.getRecordSize() }
+
 func (r *record) readBody(buffer []byte) ([]byte, error) {
 	size := r.getRecordSize()
 	if int64(cap(buffer)) < size {
@@ -156,11 +156,24 @@ func (r *record) readBody(buffer []byte) ([]byte, error) {
 	if _, err := r.file.ReadAt(encoded, r.offset); err != nil {
 		return nil, err
 	}
+	return r.extractBody(encoded)
+}
+
+// extractBody also compares the stored header, so that damage there is repaired before a restart
+// depends on it.
+func (r *record) extractBody(encoded []byte) ([]byte, error) {
 	body, headerMatches := bytes.CutPrefix(encoded, r.encodeHeader(r.file.id.marker))
 	if !headerMatches || computeChecksum(body) != r.bodyChecksum {
 		return nil, errChecksumMismatch
 	}
 	return body, nil
+}
+
+// isIndexed reports whether listed has been neither deleted nor replaced, in a Log that is open.
+func (l *Log) isIndexed(listed *record) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.closed && l.records[listed.key] == listed
 }
 
 func (l *Log) markDamaged(damaged *record) {

@@ -63,6 +63,7 @@ func (l *Log) scrubUrgentStreams(ctx context.Context, reportRead func(Key, error
 // scrubRecords reads records in order. Each value of preemptions, which may be nil, inserts the urgent streams.
 func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <-chan struct{}, reportRead func(Key, error)) {
 	var buffer []byte
+	var ahead readAhead
 	var totalBytes, readBytes float64
 	for _, listed := range records {
 		totalBytes += float64(listed.getRecordSize())
@@ -73,14 +74,19 @@ func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <
 		select {
 		case <-preemptions:
 			l.scrubUrgentStreams(ctx, reportRead)
+			ahead.discardBytes()
 			batchStartedAt = time.Now()
 		default:
 		}
 		if index == 0 || records[index-1].file != listed.file {
 			l.evictCompleteFile(listed.file) // The page cache would hide damage.
 		}
-		buffer = slices.Grow(buffer, int(listed.getRecordSize()))
-		switch _, err := l.readEntryInto(buffer, listed.key); {
+		var err error
+		if !l.isIndexed(listed) || !ahead.isFirstRecordIntact(records[index:]) {
+			buffer = slices.Grow(buffer, int(listed.getRecordSize()))
+			_, err = l.readEntryInto(buffer, listed.key)
+		}
+		switch {
 		case ctx.Err() != nil || errors.Is(err, ErrClosed):
 			return
 		case !errors.Is(err, ErrNotFound):
@@ -93,6 +99,7 @@ func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <
 		if elapsed := time.Since(batchStartedAt); elapsed >= scrubBatchTime {
 			maxPause := min(scrubPauseFactor*elapsed, scrubInterval) // elapsed may include a pause of the process.
 			l.pauseScrub(ctx, startedAt.Add(time.Duration(readBytes/totalBytes*float64(scrubInterval))), time.Now().Add(maxPause))
+			ahead.discardBytes()
 			batchStartedAt = time.Now()
 		}
 	}

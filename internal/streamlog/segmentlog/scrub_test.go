@@ -109,3 +109,36 @@ func TestScrubFindsDamageInTimeIfTheDiskCanReadTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubReadsSmallEntriesTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount, damagedNumber, deletedNumber = 1000, 500, 700
+		disk, readCount := memfs.New(), 0
+		log := openMemoryLog(t, disk)
+		for number := range uint64(entryCount) {
+			if appendEntries(t, log, makeEntry(number, 100)); number == damagedNumber {
+				disk.FlipBit(disk.GetUsedBytes()*8 - 1)
+			}
+		}
+		disk.SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				readCount++
+			}
+			return nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		reportCount := 0
+		log.ScrubEntries(ctx, func(key segmentlog.Key, err error) {
+			if reportCount++; errors.Is(err, segmentlog.ErrCorrupt) != (key.Number == damagedNumber) || key.Number == deletedNumber {
+				t.Errorf("read of %v = %v, expected damage only at %d, and no report of %d", key, err, damagedNumber, deletedNumber)
+			}
+			if key.Number == deletedNumber-1 {
+				log.DeleteEntry(makeEntry(deletedNumber, 0).Key)
+			}
+		})
+		if reportCount != entryCount-1 || readCount > 10 {
+			t.Errorf("%d reports after %d reads, expected %d after at most 10", reportCount, readCount, entryCount-1)
+		}
+	})
+}
