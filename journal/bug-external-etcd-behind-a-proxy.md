@@ -38,9 +38,30 @@ and etcd started from the copy. Number 1 had two contents in 2 of 2 runs.
 
 **Tests.** `TestSwapThatAProxyDelaysAcrossAStartOfAnExternalEtcdConflicts`, `TestUnsealedSwapCompletesOneThatAProxyDelays`, `TestOutdatedPendingSwapIsNotCompleted`.
 
-**Cost,** only with an external etcd: one more write for each epoch without a seal. If a server stops between its two transactions, the stream's next unsealed swap
-completes that epoch, however late, and announces its events with their original time. The stream then recovers as if that server had stopped just after its swap.
+**Cost,** only with an external etcd: one more write for each epoch without a seal.
 
-**Remainder,** by reasoning. A holder that the delayed swap replaces can return during the delay. Its sealed swap ignores the pending one, and its lease makes other nodes discard it.
-If it then assigns numbers of the delayed epoch and is lost before the rollback, they are reused. `TestSealedSwapDoesNotOvertakeOneThatAProxyDelays` shows the first step.
-The first option would cover this case.
+## Only unsealed swaps completed a pending one
+
+**Found by** reasoning, and by an independent, model-run test of the fix above.
+
+- A holder that the delayed swap replaces could return during the delay. Its sealed swap ignored the pending one, and its lease made other nodes discard it. A rollback then reused its numbers.
+- A pending swap that its server had abandoned stayed until the stream's next start. That start revived the dead broadcast, and got 503 for 4 s, or for 10.7 s if the holders were killed.
+
+**Cause.** The swap was decided by its second transaction, although the copy of etcd could already contain the first.
+
+| Option, by reasoning | Result |
+|---|---|
+| Each holder checks before its first number | It needs no pending swap, but changes the ownership protocol, and adds a request to each first sight of an epoch |
+| Discard a pending swap after some time | The delayed transaction can still reach the copy, so time would grant a right |
+| **The first transaction decides, and every access to the record completes it** | Chosen. Package `ownership` still sees one atomic swap with an unknown outcome |
+
+**Fix.** The first transaction has the conditions on the replaced holders, and the second no longer has them. Reads, listings and sealed swaps complete a pending swap first,
+so a holder that returns finds the new epoch. A server reads the record after each failed swap, and the scan for abandoned streams lists the records.
+
+**Tests.** `TestSealedSwapDoesNotOvertakeOneThatAProxyDelays`, `TestReadCompletesAPendingSwapWhoseReplacedHolderHasReturned`, `TestPendingSwapRequiresThatTheReplacedHoldersHaveStopped`,
+`TestListingCompletesAnAbandonedPendingSwap`. `TestOutdatedPendingSwapIsNotCompleted` lost its case of a live holder, which is now the opposite rule.
+
+**Cost,** only with an external etcd: one more key in each read and sealed swap, and no further round trip.
+
+**Remainder,** by reasoning. An election or a takedown discards a pending swap. Numbers can still be reused if one of those, a later epoch, the loss of all its holders and the rollback
+all fall within the delay of one request.

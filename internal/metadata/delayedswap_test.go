@@ -14,7 +14,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
 
@@ -114,11 +113,58 @@ func TestSealedSwapDoesNotOvertakeOneThatAProxyDelays(t *testing.T) {
 	t.Parallel()
 	_, other := raceWithDelayedSwap(t, startExternalEtcd(t), metadata.SwapOptions{})
 	requireSuccess(t, other.err)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if other.isSwapped {
-			t.Error("the sealed swap was applied, expected a conflict with the delayed one")
-		}
-	})
+	if other.isSwapped || other.current.BroadcastID != "delayed" {
+		t.Errorf("the sealed swap returned %+v, expected a conflict with the delayed one", other)
+	}
+}
+
+// A holder that returns must not find its old epoch: the first transaction has decided that it is replaced.
+func TestReadCompletesAPendingSwapWhoseReplacedHolderHasReturned(t *testing.T) {
+	t.Parallel()
+	etcd, read := startExternalEtcd(t), make(chan metadata.StreamRecord, 1)
+	returned := newMember("b")
+	isHeld, isReleased := make(chan struct{}), make(chan struct{})
+	client := startDelayedClient(t, etcd, "/streams/s", func() { close(isHeld); <-isReleased })
+	go func() {
+		options := metadata.SwapOptions{IsUnsealed: true, RemovedHolders: []cluster.NodeID{returned.ID}}
+		read <- startBroadcast(t.Context(), client, "delayed", options).current
+	}()
+	<-isHeld
+	record, err := etcd.StartClient(t, returned).GetStream(t.Context(), "s")
+	close(isReleased)
+	if swapped := <-read; err != nil || record.BroadcastID != "delayed" || swapped.Revision != record.Revision {
+		t.Errorf("the holder read %+v with error %v, expected the result of the delayed swap, %+v", record, err, swapped)
+	}
+}
+
+func TestPendingSwapRequiresThatTheReplacedHoldersHaveStopped(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	isHeld, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan swapResult, 1)
+	client := startDelayedClient(t, etcd, "/pending-swaps/s", func() { close(isHeld); <-isReleased })
+	go func() {
+		result <- startBroadcast(t.Context(), client, "delayed", metadata.SwapOptions{IsUnsealed: true, RemovedHolders: []cluster.NodeID{"b"}})
+	}()
+	<-isHeld
+	etcd.StartClient(t, newMember("b"))
+	close(isReleased)
+	if actual := <-result; actual.isSwapped {
+		t.Errorf("the swap returned %+v, expected none over a registered holder", actual)
+	}
+	requireNoPendingSwap(t, etcd)
+}
+
+func TestListingCompletesAnAbandonedPendingSwap(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client := etcd.StartClient(t, newMember("a"))
+	pending := metadata.PendingSwap{Record: metadata.StreamRecord{Stream: "s", Epoch: 1}}
+	_, err := openMaintenance(t, etcd).GetEtcdClient().Put(t.Context(), "/bitlark/pending-swaps/s", store.EncodeValue(pending))
+	requireSuccess(t, err)
+	if records, err := client.ListStreams(t.Context()); err != nil || len(records) != 1 {
+		t.Errorf("records = %+v with error %v, expected that of the pending swap", records, err)
+	}
+	requireNoPendingSwap(t, etcd)
 }
 
 func TestOutdatedPendingSwapIsNotCompleted(t *testing.T) {
@@ -129,9 +175,8 @@ func TestOutdatedPendingSwapIsNotCompleted(t *testing.T) {
 		"restored": func(pending *metadata.PendingSwap) { pending.Record.Writer.MinNumber++ },
 		"raised":   func(pending *metadata.PendingSwap) { pending.ColdStartMinimum++ },
 		"changed":  func(pending *metadata.PendingSwap) { pending.Revision++ },
-		"live":     func(pending *metadata.PendingSwap) { pending.Options.RemovedHolders = []cluster.NodeID{"a"} },
 	} {
-		pending := metadata.PendingSwap{Record: metadata.StreamRecord{Stream: stream}, Options: metadata.SwapOptions{IsUnsealed: true}}
+		pending := metadata.PendingSwap{Record: metadata.StreamRecord{Stream: stream}}
 		change(&pending)
 		_, err := etcdClient.Put(t.Context(), "/bitlark/pending-swaps/"+stream, store.EncodeValue(pending))
 		requireSuccess(t, err)

@@ -35,8 +35,16 @@ type StreamStore struct {
 // GetStream returns the current record of stream, retired or not. The read is linearizable.
 // A stream without a record has Revision 0, and continues above the generation's MinNumber.
 func (c *StreamStore) GetStream(ctx context.Context, stream string) (StreamRecord, error) {
-	record, _, err := c.readStream(ctx, stream, c.newStreamReader(stream))
-	return record, err
+	for {
+		record, responses, err := c.readStream(ctx, stream, c.newStreamReader(stream), c.buildPendingSwapReads(stream)...)
+		pending := listPendingSwaps(responses)
+		if err != nil || len(pending) == 0 {
+			return record, err
+		}
+		if err := c.resolvePendingSwaps(ctx, pending); err != nil {
+			return StreamRecord{}, fmt.Errorf("read stream %q: %w", stream, err)
+		}
+	}
 }
 
 func (c *StreamStore) newStreamReader(stream string) store.CommitFunc {
@@ -78,6 +86,9 @@ func (c *StreamStore) readStream(
 
 // ListStreams returns every record that is not retired.
 func (c *StreamStore) ListStreams(ctx context.Context) ([]StreamRecord, error) {
+	if err := c.resolveAllPendingSwaps(ctx); err != nil {
+		return nil, fmt.Errorf("list streams: %w", err)
+	}
 	entries, _, err := c.etcd.ListPrefix(ctx, activePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list streams: %w", err)
@@ -146,6 +157,11 @@ func (c *StreamStore) swapStream(
 		conditions, conflictReads = append(conditions, store.CompareRevision(end.getKey(), 0)),
 			append(conflictReads, clientv3.OpGet(end.getKey()))
 	}
+	pendingIndex := len(conflictReads)
+	if c.etcd.IsExternal() && !options.IsUnsealed { // An unsealed swap has compared its own pending swap.
+		conditions = append(conditions, store.CompareRevision(pendingSwapPrefix+record.Stream, 0))
+		conflictReads = append(conflictReads, c.buildPendingSwapReads(record.Stream)...)
+	}
 	keyReads := buildKeyReads(record.Stream) // With them, an owner needs no further read for IsKeyCurrent.
 	result, err := c.etcd.Writes.CommitOperations(ctx, activePrefix+record.Stream,
 		clientv3.OpTxn(conditions, append(writes, keyReads...), append(conflictReads, keyReads...)))
@@ -163,6 +179,13 @@ func (c *StreamStore) swapStream(
 		return record, true, nil
 	}
 	current, err = c.decodeStreamReads(record.Stream, response.Responses[:2])
+	if pending := listPendingSwaps(response.Responses[pendingIndex:len(conflictReads)]); err == nil && len(pending) > 0 &&
+		(!result.IsRepeated || current.Revision == record.Revision) {
+		if err := c.resolvePendingSwaps(ctx, pending); err != nil {
+			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
+		}
+		return c.swapStream(ctx, record, options, otherConditions, otherWrites, accessRevision)
+	}
 	if changedAt := store.GetModRevision(response.Responses[2]); err == nil && current.Revision == record.Revision &&
 		changedAt > accessRevision {
 		if err := c.keys.keyFollower.mergeAccessRead(record.Stream, response.Responses[2]); err != nil {
