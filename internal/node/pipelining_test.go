@@ -6,8 +6,6 @@ import (
 	"net"
 	"strings"
 	"testing"
-
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
@@ -30,9 +28,7 @@ func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
 	startTestRun(t, frontend, "second")
 	fmt.Fprint(connection, "b"+requestStart+"Connection: close\r\n\r\ncd")
 	responses, err := io.ReadAll(connection)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if !strings.HasSuffix(string(responses), ":cd") {
-			t.Errorf("responses = %q with error %v, expected one to the second request", responses, err)
-		}
-	})
+	if !strings.HasSuffix(string(responses), ":cd") {
+		t.Errorf("responses = %q with error %v, expected one to the second request", responses, err)
+	}
 }

@@ -24,7 +24,8 @@
 //
 //   - A file with a higher run name waits for the end of the previous run: about 2 s, or up to 10 s for its backlog.
 //   - A file that overtakes its predecessor waits 2 s; 10 s if that body is arriving, and 13 s if it is blocked at
-//     another server. The predecessor then gets 409, and viewers get a discontinuity.
+//     another server. The predecessor then gets 409, and viewers get a discontinuity. The wait continues while another
+//     server saves a backlog, and for 10 s after a restore or a wait for the key (predecessor.go).
 //   - If a file is in no playlist after 0.8 s, its duration is read from the media, and no file waits for a playlist in
 //     the next 16 s. After a lost file it gets 400, unless the run's first file had no playlist either.
 //   - A fragment without init.mp4 gets 400 after 8 s. With -hls_fmp4_init_resend 1, ffmpeg repeats that file. Its

@@ -37,6 +37,8 @@ type encoder struct {
 	tickets []*ticket
 	// steppedAt is the time of the latest step of the start of a run, and outageAt that of the latest sign of an outage; see deadline.go.
 	steppedAt, outageAt time.Time
+	// recoveredAt is the end of the latest wait for the key; see predecessor.go.
+	recoveredAt time.Time
 }
 
 // run is this server's state of one ffmpeg process.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -85,18 +84,17 @@ func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.T
 }
 
 // submitInOrder repeats submit, in the turn of own, until its result is final or ctx ends. awaitsPredecessor is true until
-// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time. A blocked predecessor
-// extends that. It is false once the request has only reorderTimeout left: a request that timed out in this wait would be the
+// reorderTimeout after the owner has first missed the predecessor, so a failover does not use up that time. predecessorWait
+// can extend that. It is false once the request has only reorderTimeout left: a request that timed out in this wait would be the
 // missing predecessor of the next, which gets its turn equally late.
 func (r *run) submitInOrder(ctx context.Context, own *ticket, submit func(awaitsPredecessor bool) error) error {
-	var missedAt time.Time
-	isBlocked := sync.OnceValue(func() bool { return r.hasBlockedPredecessor(ctx, own) })
+	wait := predecessorWait{run: r, own: own}
 	for startedAt := time.Now(); ; {
 		r.waitForTurn(ctx, own, startedAt)
 		hasTimeLeft := time.Until(r.getSaveDeadline(own.receivedAt)) > reorderTimeout
-		err := submit(hasTimeLeft && (missedAt.IsZero() || time.Since(missedAt) < reorderTimeout || isBlocked()))
-		if isPredecessorMissing(err) && missedAt.IsZero() {
-			missedAt = time.Now().Add(-own.listingTime)
+		err := submit(hasTimeLeft && wait.shouldContinue(ctx))
+		if isPredecessorMissing(err) {
+			wait.recordMiss(ctx)
 		}
 		if delay, isTransient := getRetryDelay(err); !isTransient || !timing.SleepFor(ctx, delay) {
 			return err

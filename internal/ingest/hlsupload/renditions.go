@@ -117,13 +117,17 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 	}
 	defer r.removeTicket(own)
 	// The last file may be at another server, or have no rendition yet.
+	wait := predecessorWait{run: r, own: own}
 	for startedAt := time.Now(); timing.SleepFor(ctx, predecessorPollInterval); {
 		r.waitForTurn(ctx, own, startedAt)
 		isPending := false
 		r.readState(func() {
 			isPending = slices.ContainsFunc(r.tickets, func(other *ticket) bool { return other.runName == r.name && other.rendition == "" && !other.isArriving })
 		})
-		if newest, found := r.findNewestUpload(ctx, r.getRunID(""), name); (found && newest.Index >= last.sequence) || (!isPending && time.Since(startedAt) > 2*reorderTimeout) {
+		if newest, found := r.findNewestUpload(ctx, r.getRunID(""), name); found && newest.Index >= last.sequence {
+			break
+		}
+		if wait.recordMiss(ctx); !wait.mayHaveBacklog(ctx) && !isPending && time.Since(startedAt) > 2*reorderTimeout {
 			break
 		}
 	}

@@ -206,6 +206,9 @@ func (s *Service) serveFile(writer *detachableResponse, request *http.Request) e
 	}
 	name := request.PathValue("file")
 	source, err := s.openRun(stream, request)
+	if err == nil && check.isQueued {
+		source.recordRecovery()
+	}
 	switch extension := path.Ext(name); {
 	case err != nil:
 	case len(name) > maxFileNameBytes:

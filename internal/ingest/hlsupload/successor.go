@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,6 +16,7 @@ type processState struct {
 	keyWaiters   keyWaiterPools
 	heldBytes    *semaphore.Weighted
 	runningCount atomic.Int64
+	restoredAt   atomic.Pointer[time.Time] // The start of the latest Service that has replaced another, or the zero Time.
 
 	mu       sync.Mutex // Guards encoders, and the usedAt of each.
 	encoders map[encoderKey]*encoder
@@ -23,15 +25,18 @@ type processState struct {
 // inheritProcessState returns the state of the Service in latest, which must have stopped, or else a new one.
 func inheritProcessState(latest *atomic.Pointer[Service]) *processState {
 	if latest == nil || latest.Load() == nil {
-		return &processState{
+		state := &processState{
 			keyWaiters: keyWaiterPools{
 				issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int),
 				queues: make(map[encoderKey][]*keyCheck), answered: make(chan struct{}),
 			},
 			heldBytes: semaphore.NewWeighted(maxHeldBytes), encoders: make(map[encoderKey]*encoder),
 		}
+		state.restoredAt.Store(new(time.Time))
+		return state
 	}
 	state := latest.Load().processState
+	state.restoredAt.Store(new(time.Now()))
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	for _, e := range state.encoders {

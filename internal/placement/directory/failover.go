@@ -31,8 +31,12 @@ const (
 // if the owner has failed. If needsEtcd, the servers that hold their leases come first.
 func (f *forwarder) listServers(stream string, needsEtcd bool) []cluster.NodeID {
 	var servers []cluster.NodeID
+	rankServers := f.rankServers
+	if needsEtcd {
+		rankServers = f.rankFileServers
+	}
 	for pass, grace := range []time.Duration{0, 0, reportGrace} {
-		for server := range f.rankServers(stream) {
+		for server := range rankServers(stream) {
 			if !slices.Contains(servers, server) && f.isHealthy(server, grace) && (pass > 0 || !needsEtcd || f.holdsLease(server)) {
 				if servers = append(servers, server); len(servers) == maxForwardAttempts {
 					return servers

@@ -42,9 +42,10 @@ func (p *pauseDetector) isResuming(now time.Time) bool {
 // waitForUsualServer waits, for at most reportGrace after a pause of this node, for a report of the server that gets
 // the ffmpeg files of stream. The reports return one by one, and only a server that gets a whole backlog can order it.
 func (f *forwarder) waitForUsualServer(ctx context.Context, stream string) {
+	f.waitForFormerServer(ctx, stream)
 	ctx, cancel := context.WithTimeout(ctx, reportGrace)
 	defer cancel()
-	for server := range f.rankServers(stream) {
+	for server := range f.rankFileServers(stream) {
 		if f.holdsLease(server) {
 			for f.pauses.isResuming(time.Now()) && !f.isHealthy(server, 0) && timing.SleepFor(ctx, healthPollInterval) {
 			}

@@ -73,17 +73,19 @@ type Options struct {
 
 // Service is one directory node.
 type Service struct {
-	options              Options
-	pool                 *wire.Pool
-	forwarder            *forwarder
-	metrics              *metrics
-	random               *rand.Rand    // Safe for concurrent use.
-	reported             chan struct{} // Closed when the node knows its own region.
-	warm                 chan struct{} // Closed when it knows the other regions too.
-	summariesReceived    chan struct{} // Closed when it no longer waits for a first summary.
-	locations            sync.Map      // Stream name to *cluster.StreamLocation.
-	replicaListQueues    sync.Map      // Region to *replicaListQueue.
-	takedowns            sync.Map      // Stream name to its metadata.Takedown.
+	options           Options
+	pool              *wire.Pool
+	forwarder         *forwarder
+	metrics           *metrics
+	random            *rand.Rand    // Safe for concurrent use.
+	reported          chan struct{} // Closed when the node knows its own region.
+	warm              chan struct{} // Closed when it knows the other regions too.
+	summariesReceived chan struct{} // Closed when it no longer waits for a first summary.
+	locations         sync.Map      // Stream name to *cluster.StreamLocation.
+	replicaListQueues sync.Map      // Region to *replicaListQueue.
+
+	predecessor          atomic.Pointer[predecessor] // Nil unless a restore has just ended.
+	takedowns            sync.Map                    // Stream name to its metadata.Takedown.
 	retries              retryLog
 	pauses               pauseDetector
 	summaryAgeTickCount  atomic.Int64 // Calls of recordReachability since the last summary.
@@ -157,6 +159,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.pool.Close()
 	defer s.forwarder.transport.CloseIdleConnections()
 	if s.options.Latest != nil {
+		s.adoptPredecessor(s.options.Latest.Load())
 		s.options.Latest.Store(s)
 	}
 	s.planReplicas()

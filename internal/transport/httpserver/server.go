@@ -68,6 +68,7 @@ type server struct {
 	handshakes *handshakeQueue
 	workers    *workerQueue
 	standard   *standardServer
+	pipelining *standardServer // See mayPipelineUploads.
 	pipes      *pipeCache
 	open       sync.WaitGroup // Counts the connections.
 	warningLog rate.Sometimes
@@ -96,7 +97,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	if s.workers, err = newWorkerQueue(); err != nil {
 		return err
 	}
-	s.standard = newStandardServer(s, listener.Addr())
+	adoptedCount := newAdoptionCounter(s.Metrics)
+	s.standard = newStandardServer(s, listener.Addr(), adoptedCount, false)
+	s.pipelining = newStandardServer(s, listener.Addr(), adoptedCount, true)
 
 	// These loops outlast ctx, for the connections that are still finishing.
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
@@ -104,6 +107,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	loops.Go(func() error { return s.CPUQueue.Run(loopContext) })
 	loops.Go(func() error { s.Connections.expireConnections(loopContext); return nil })
 	loops.Go(func() error { s.standard.serveConnections(loopContext); return nil })
+	loops.Go(func() error { s.pipelining.serveConnections(loopContext); return nil })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	context.AfterFunc(loopContext, func() { listener.Close() })
 

@@ -1,15 +1,20 @@
 package httpserver
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
+
+// pipelineTimeout is how long a stopping server waits for the next request that ffmpeg has already sent.
+const pipelineTimeout = 200 * time.Millisecond
 
 // standardServer is a net/http server, and the listener from which it takes connections.
 type standardServer struct {
@@ -24,11 +29,15 @@ type handoffListener struct {
 	closed      chan struct{}
 }
 
-func newStandardServer(s *server, address net.Addr) *standardServer {
-	adoptedCount := promauto.With(s.Metrics).NewCounter(prometheus.CounterOpts{
+func newAdoptionCounter(metrics prometheus.Registerer) prometheus.Counter {
+	return promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 		Name: "bitlark_http_fallback_connections_total",
 		Help: "Connections that have left the shared workers for a goroutine of their own: those with an upload, a HEAD request, pipelining or HTTP/1.0.",
 	})
+}
+
+// newStandardServer returns a server that, unless finishesPipelines, closes a connection directly after a response during a stop.
+func newStandardServer(s *server, address net.Addr, adoptedCount prometheus.Counter, finishesPipelines bool) *standardServer {
 	return &standardServer{adoptedCount: adoptedCount, listener: handoffListener{address, make(chan *connection), make(chan struct{})}, Server: http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if size := measureHeader(request); size > maxHeaderBytes { // net/http allows 4 to 8 KiB above its limit.
@@ -36,6 +45,10 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 				return
 			}
 			c := getConnection(request.Context())
+			if finishesPipelines { // net/http reports no StateActive for a request that it has buffered.
+				c.stopHeaderTimer()
+				s.Connections.setState(c, stateActive)
+			}
 			if c.framing.isAmbiguous(request) {
 				writer.Header().Set("Connection", "close")
 			}
@@ -59,7 +72,11 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 			if state == http.StateActive {
 				s.Connections.setState(c, stateActive)
 			} else if state == http.StateIdle && !s.Connections.setState(c, stateIdle) {
-				c.Close()
+				if finishesPipelines {
+					c.headerTimer = time.AfterFunc(pipelineTimeout, c.abortConnection)
+				} else {
+					c.Close()
+				}
 			}
 		},
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -69,6 +86,14 @@ func newStandardServer(s *server, address net.Addr) *standardServer {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
 	}}
+}
+
+// mayPipelineUploads reports whether input begins with an upload that comes directly from ffmpeg. With -http_persistent, ffmpeg
+// sends its next files without reading a response, and repeats none, so "Connection: close" would lose them. A proxy does not.
+func mayPipelineUploads(input []byte) bool {
+	header, _, _ := bytes.Cut(input, []byte("\r\n\r\n"))
+	isUpload := bytes.HasPrefix(header, []byte("PUT ")) || bytes.HasPrefix(header, []byte("POST "))
+	return isUpload && bytes.Contains(header, []byte("\nUser-Agent: Lavf")) && !bytes.Contains(bytes.ToLower(header), []byte("\nx-forwarded-for:"))
 }
 
 // measureHeader returns the size of the request line and the headers, with one space after each colon.
@@ -91,6 +116,9 @@ func (s *standardServer) serveConnections(ctx context.Context) {
 
 // adoptConnection serves the remaining requests of c, and closes it.
 func (s *standardServer) adoptConnection(c *connection) {
+	if mayPipelineUploads(c.unread) {
+		s = c.server.pipelining
+	}
 	if !c.hasServedRequest { // net/http would count readHeaderTimeout from now.
 		c.startHeaderTimer()
 	}

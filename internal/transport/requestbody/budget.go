@@ -25,6 +25,8 @@ const (
 	maxStreamUploadCount = 256
 	// requestOverheadBytes is the charge for the connection and the goroutines of an upload.
 	requestOverheadBytes = 64 << 10
+	// heldOverheadBytes replaces that in the limit of a stream, for a request that has left its connection.
+	heldOverheadBytes = 16 << 10
 )
 
 // Budget bounds the memory of a node's uploads, for each stream and in all. At a limit it aborts an
@@ -108,8 +110,10 @@ func (u *Upload) resizeReservation(byteCount int) (aborted []*Upload, isReserved
 	own := u.pool.accounts[u.accountName]
 	for {
 		var victim *Upload
+		openCount := own.countOpenRequests()
+		streamBytes := own.usedBytes - (len(own.uploads)-openCount)*(requestOverheadBytes-heldOverheadBytes)
 		switch {
-		case own.usedBytes > u.budget.streamLimitBytes || own.countOpenRequests() > maxStreamUploadCount:
+		case streamBytes > u.budget.streamLimitBytes || openCount > maxStreamUploadCount:
 			victim = own.selectVictim(u)
 		case u.pool.usedBytes > u.pool.limitBytes:
 			largestBytes := own.usedBytes
