@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -185,4 +186,19 @@ func TestOutdatedPendingSwapIsNotCompleted(t *testing.T) {
 			t.Errorf("stream %q: the swap returned %+v and error %v, expected success", stream, current, err)
 		}
 	}
+}
+
+func TestSwapThatReplacesAPartnerConflictsAfterAColdStart(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client := etcd.StartClient(t, newMember("a"))
+	record, options := getRecord(t, client, "s"), metadata.SwapOptions{ReplacesPartner: true}
+	time.Sleep(leaseResolution)
+	_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID)
+	requireSuccess(t, err)
+	current, isSwapped, err := client.SwapStream(t.Context(), record, options)
+	if requireSuccess(t, err); isSwapped {
+		t.Fatal("the swap was applied under the minimum number from before the start")
+	}
+	swapWithOptions(t, client, current, options)
 }

@@ -142,7 +142,8 @@ func (c *StreamStore) resolvePendingSwaps(ctx context.Context, entries []*mvccpb
 // completePendingSwap applies pending if it is stored as encoded, and deletes it unless the outcome is unknown.
 func (c *StreamStore) completePendingSwap(ctx context.Context, pending pendingSwap, encoded string) (StreamRecord, bool, error) {
 	stream := pending.Record.Stream
-	current, swapped, err := c.swapStream(ctx, pending.Record, SwapOptions{IsUnsealed: true}, []clientv3.Cmp{comparePendingSwap(stream, encoded)},
+	current, swapped, err := c.swapStream(ctx, pending.Record, SwapOptions{IsUnsealed: true},
+		[]clientv3.Cmp{comparePendingSwap(stream, encoded)},
 		append(buildOutboxWrites(pending.EventTime, stream, pending.Events...), clientv3.OpDelete(pendingSwapPrefix+stream)),
 		c.keys.keyFollower.getAccessRevision())
 	if !swapped && err == nil {

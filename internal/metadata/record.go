@@ -98,6 +98,8 @@ type SwapOptions struct {
 	RemovedHolders []cluster.NodeID
 	// IsUnsealed marks an epoch that follows no seal. Its swap is a conflict if the record's Store.ColdStartMinimum is outdated.
 	IsUnsealed bool
+	// ReplacesPartner marks a sealed epoch without the other holder. It has the same conflict, but waits for no election.
+	ReplacesPartner bool
 	// FailoverReason, unless "", marks an epoch that replaces a failed holder.
 	FailoverReason string
 }

@@ -142,8 +142,12 @@ func (c *StreamStore) swapStream(
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
-	if options.IsUnsealed {
-		if err := c.etcd.WaitUntilStartIsDetectable(ctx); err != nil {
+	if options.IsUnsealed || options.ReplacesPartner {
+		checkUptime := c.etcd.ConfirmUptime
+		if options.IsUnsealed {
+			checkUptime = c.etcd.WaitUntilStartIsDetectable
+		}
+		if err := checkUptime(ctx); err != nil {
 			return StreamRecord{}, false, fmt.Errorf("swap stream %q: %w", record.Stream, err)
 		}
 		conditions = append(conditions, store.CompareColdStartMinimum(record.Store.ColdStartMinimum))
@@ -278,6 +282,9 @@ type streamFollower struct {
 	logger   *slog.Logger
 	streams  map[string]struct{}
 }
+
+// ListsAfterColdStart makes package store list the records again after each start of etcd, which may be from an old copy.
+func (*streamFollower) ListsAfterColdStart() {}
 
 func (f *streamFollower) ResetKeys(entries []*mvccpb.KeyValue, _ int64) {
 	previous := f.streams

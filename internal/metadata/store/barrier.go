@@ -139,6 +139,15 @@ func (b *WatchBarrier) removeTarget(reached chan struct{}) {
 	delete(b.targets, reached)
 }
 
+// resetRevision precedes a list, whose revision may be lower than the seen one. b may be nil.
+func (b *WatchBarrier) resetRevision() {
+	if b != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.seenRevision = 0
+	}
+}
+
 // advanceRevision records that the watch has seen revision, and reports whether no target is pending.
 func (b *WatchBarrier) advanceRevision(revision int64) bool {
 	b.mu.Lock()

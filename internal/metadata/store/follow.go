@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,6 +32,10 @@ type PrefixObserver interface {
 // smallObserver is a PrefixObserver of few keys, which change rarely.
 type smallObserver interface{ CountKeys() int }
 
+// exactObserver is a PrefixObserver that must not keep the keys of a lost history. A watch can be ahead of the node's
+// position, so the node may not detect that loss.
+type exactObserver interface{ ListsAfterColdStart() }
+
 // fleetObserver is a PrefixObserver of keys that every node both writes and follows.
 type fleetObserver interface {
 	// GetWatchPause returns how long the watch stays closed after each message. etcd then sends the events
@@ -54,6 +59,12 @@ func getWatchPause(observer PrefixObserver) time.Duration {
 func (c *Conn) FollowPrefix(ctx context.Context, prefix string, observer PrefixObserver, barrier *WatchBarrier) {
 	var revision int64
 	hasState := false
+	_, isExact := observer.(exactObserver)
+	var listedMinimum atomic.Uint64 // The ColdStartMinimum before the last list.
+	isListOutdated := func() bool {
+		known := c.GetHistory()
+		return isExact && known.Loss == nil && known.ColdStartMinimum != listedMinimum.Load()
+	}
 	for fenceID := c.GetFenceID(); ; {
 		if fleet, isFleet := observer.(fleetObserver); isFleet {
 			revision = fleet.FollowRelay(ctx, revision)
@@ -63,14 +74,18 @@ func (c *Conn) FollowPrefix(ctx context.Context, prefix string, observer PrefixO
 		}
 		var err error
 		hasState = hasState || revision != 0
-		if revision == 0 {
+		if revision == 0 || isListOutdated() {
+			listedMinimum.Store(c.GetHistory().ColdStartMinimum)
+			barrier.resetRevision()
 			revision, err = c.loadPrefix(ctx, prefix, observer, hasState)
 		} else if small, isSmall := observer.(smallObserver); isSmall {
 			revision = c.SkipUnchangedRevisions(ctx, prefix, revision, small.CountKeys())
 		}
 		if err == nil {
 			hasState = true
-			revision, err = c.WatchPrefix(ctx, prefix, fenceID, revision, observer, barrier)
+			watchedFenceID := fenceID // The check can outlast the watch.
+			isObsolete := func() bool { return c.GetFenceID() != watchedFenceID || isListOutdated() }
+			revision, err = c.watchPrefixUntil(ctx, prefix, revision, observer, barrier, isObsolete)
 		}
 		if errors.Is(err, rpctypes.ErrCompacted) {
 			revision = 0
@@ -151,12 +166,19 @@ func (c *Conn) listPrefixAt(ctx context.Context, prefix string, revision int64) 
 func (c *Conn) WatchPrefix(
 	ctx context.Context, prefix, fenceID string, revision int64, observer PrefixObserver, barrier *WatchBarrier,
 ) (int64, error) {
+	return c.watchPrefixUntil(ctx, prefix, revision, observer, barrier, func() bool { return c.GetFenceID() != fenceID })
+}
+
+// watchPrefixUntil is WatchPrefix, which ends once isObsolete holds.
+func (c *Conn) watchPrefixUntil(
+	ctx context.Context, prefix string, revision int64, observer PrefixObserver, barrier *WatchBarrier, isObsolete func() bool,
+) (int64, error) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	index := c.preferred.Load()
 	client := c.clients[index]
 	go func() { // Watch itself blocks on an unreachable member, so this check runs beside it.
-		for timing.WaitForTick(ctx, RetryDelay) && c.preferred.Load() == index && c.GetFenceID() == fenceID {
+		for timing.WaitForTick(ctx, RetryDelay) && c.preferred.Load() == index && !isObsolete() {
 			continue
 		}
 		cancel()
