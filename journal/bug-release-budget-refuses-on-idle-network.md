@@ -1,11 +1,24 @@
-# The budget of redirects refuses viewers on an idle network (open)
+# The budget of redirects refused viewers on an idle network
 
-**Found by** an independent, model-run test of the [budget](packet-queue-recovery.md), which caused it. A server with 600 viewers lost its path to both holders, but not to the other servers.
-In two runs its viewers got about 700 refusals and skipped about 1,470 segments. At `03ac1ae5` they had no refusal, and skipped 450.
+**Found by** an independent, model-run test of the [budget](packet-queue-recovery.md), which caused it. A server with 600 viewers lost its path to both holders, but not to the directory nodes.
 
-**Cause.** All viewers are due at the same age of the proof. A burst of 100 passes, and the others return in bursts, because hints are whole seconds. The evacuation takes about 5 s instead of 2.
+**Cause.** All viewers were due at the same age of the proof. A burst of 100 passed, and the others returned in bursts, because hints are whole seconds. The evacuation took about 5 s instead of 2.
 
-**Not fixed.** Without the budget, those simultaneous handshakes collapse a busy network, which is worse. The next attempt should spread the release ages of every stale replica, as those of a partitioned server are,
-or hold a request until its token is due.
+**Fix.** If the replicas that hear from no source have more viewers than the burst, their release is spread from 2.75 to 4.5 s, as in an isolated region. That is the budget's rate.
+The budget itself is unchanged, and the rule is off behind a queue and without CPU time.
 
-**Test.** `TestServerWithoutSourcesRedirectsItsViewersOnAnIdleNetwork`, an expected failure.
+| Real processes, two runs each | Refusals | Skipped segments |
+|---|---|---|
+| `03ac1ae5` | 0 | 450 |
+| With the budget | About 700 | About 1,470 |
+| **With the spread** | 0; 0 | 58; 59 |
+
+| Not built | Why |
+|---|---|
+| Holding a request until its token is due | The last redirect would leave at a proof age of 6 s, and a request may be held for only 2.1 s |
+| Spreading the release of every stale replica | In a slow takeover of a popular stream, all of its servers would exchange viewers. Their sources still answer, which tells the cases apart |
+
+**Cost.** If such a replica finds a source between 2.75 and 4.5 s, some of its viewers have moved needlessly. If a source answers without a proof for 4.5 s, the viewers beyond the budget are still refused,
+since the stream's other replicas are probably stale too. So are those of a holder that is cut off from its partner, but not from the directory nodes.
+
+**Tests.** `TestServerWithoutSourcesRedirectsItsViewersOnAnIdleNetwork` and `TestOnlyAReplicaThatHearsNoSourceHasLostThem`. The former sent all requests after 4.5 s. Its viewers now poll throughout, as real ones do.

@@ -43,6 +43,26 @@ const (
 func (s *Service) updateReleaseBudget(viewerCount int) {
 	s.releaseBudget.SetLimit(rate.Limit(float64(max(viewerCount, minReleaseBurst)) / minEvacuationTime.Seconds()))
 	s.releaseBudget.SetBurst(max(viewerCount/releaseBurstDivisor, minReleaseBurst))
+	s.exceedsReleaseBurst.Store(s.countViewersWithoutSources() > s.releaseBudget.Burst())
+}
+
+func (s *Service) countViewersWithoutSources() (viewerCount int) {
+	s.slots.mu.Lock()
+	defer s.slots.mu.Unlock()
+	for _, watching := range s.slots.audiences {
+		if time.Since(watching.replica.GetCurrentAt()) > timeouts.MaxFirstProofAge/2 && s.options.HasLostSources(watching.replica) {
+			viewerCount += len(watching.slots)
+		}
+	}
+	return viewerCount
+}
+
+// needsEarlyRelease reports whether releaseBudget would refuse viewers of the session's replica if all waited until
+// timeouts.MaxProofAge, although other servers can probably serve them. A queue or a lack of CPU time also silences sources.
+func (s *Session) needsEarlyRelease() bool {
+	service := s.service
+	return service.exceedsReleaseBurst.Load() && s.hasSlot && !s.Policy.KeepsToken && !service.hasNetworkQueue() &&
+		!service.options.IsSaturated() && service.options.HasLostSources(s.audience.replica)
 }
 
 // hasNetworkQueue reports whether the messages of most peers wait in a queue.

@@ -102,7 +102,8 @@
 // If its lookup fails, it is redirected to a standby.
 //
 // With or without a queue, stale replicas send away at most an eighth of a server's viewers at once, and all of them within
-// minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints.
+// minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints. If more than that eighth
+// watch replicas that hear from no source, and there is no queue, their release is spread from MinEvacuationAge, so none is refused.
 //
 // # Parts
 //

@@ -77,9 +77,10 @@ type testServer struct {
 	copyBps, repairBps atomic.Int64
 	requiredRepairBps  atomic.Int64
 	// isPartitioned stops segments and proofs.
-	isPartitioned atomic.Bool
-	isSaturated   atomic.Bool
-	queueDelay    atomic.Pointer[time.Duration] // Nil selects Hub.GetQueueDelay.
+	isPartitioned  atomic.Bool
+	hasLostSources atomic.Bool
+	isSaturated    atomic.Bool
+	queueDelay     atomic.Pointer[time.Duration] // Nil selects Hub.GetQueueDelay.
 	// clockOffset is the jump of the wall clock, and suspendedTime the part of it that the kernel reports as a suspension.
 	clockOffset, suspendedTime atomic.Int64
 }
@@ -127,6 +128,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 				}
 				return hub.GetQueueDelay()
 			},
+			HasLostSources:   func(*replica.Replica) bool { return server.hasLostSources.Load() },
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})
 		server.RegisterRoutes(server.mux)

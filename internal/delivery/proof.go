@@ -153,7 +153,7 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, de
 
 // getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A partitioned server
 // redirects joins and resumes at once. Its admitted viewers, and those of an isolated region, each need a handshake
-// elsewhere, so they are spread evenly until MaxProofAge.
+// elsewhere, so they are spread evenly until MaxProofAge. So are those of needsEarlyRelease.
 func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
 	isPartitioned := s.service.isPartitioned()
 	if isPartitioned && !s.hasSlot {
@@ -164,7 +164,7 @@ func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
 		minAge = timeouts.MaxFirstProofAge
 	}
 	evacuationAge := minAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-minAge))
-	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() {
+	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() || s.needsEarlyRelease() {
 		return evacuationAge
 	}
 	return timeouts.MaxProofAge

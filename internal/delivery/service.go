@@ -67,6 +67,8 @@ type Options struct {
 	IsCongested func() bool
 	// GetQueueDelay returns the time for which packets wait in the network. Nil selects Hub.GetQueueDelay.
 	GetQueueDelay func() time.Duration
+	// HasLostSources is nil, which selects replica.Replica.HasLostSources, except in tests.
+	HasLostSources func(*replica.Replica) bool
 	// SampleCPU may be nil.
 	SampleCPU func() admission.CPUSample
 	// IsRecovering reports whether the server refuses all playback after a loss of etcd's data. It may be nil.
@@ -98,6 +100,8 @@ type Service struct {
 	refusedHandshakeCount atomic.Uint64
 	// releaseBudget limits the redirects of admitted viewers whose replicas are stale.
 	releaseBudget *rate.Limiter
+	// exceedsReleaseBurst is true if more viewers have lost their sources than releaseBudget lets leave at once.
+	exceedsReleaseBurst atomic.Bool
 	// wasPartitioned belongs to updatePartition.
 	wasPartitioned bool
 	metrics        *metrics
@@ -109,6 +113,9 @@ type Service struct {
 func New(options Options) *Service {
 	if options.GetQueueDelay == nil {
 		options.GetQueueDelay = options.Hub.GetQueueDelay
+	}
+	if options.HasLostSources == nil {
+		options.HasLostSources = (*replica.Replica).HasLostSources
 	}
 	service := &Service{
 		options:       options,
