@@ -24,10 +24,13 @@ const (
 	// arbiterCount covers one failure that the roster does not show yet.
 	arbiterCount         = 2
 	registrationInterval = timeouts.SlotLease
+	// arbiterGroupSize servers share their arbiters. Moved and displaced viewers would otherwise connect each server
+	// to most others (journal/cost-of-a-delivery.md).
+	arbiterGroupSize = 16
 	// maxRegistrationCount limits the size of one message.
 	maxRegistrationCount = 1024
 	// regionMask selects the bits of a viewer ID that name the region of its arbiters, and indexMask those with the index
-	// of the first one there. The lowest bits choose its servers, and the highest its offset in a raid.
+	// of its first server there. The lowest bits choose its servers, and the highest its offset in a raid.
 	regionMask = 0xfff << 32
 	indexShift = 20
 	indexMask  = 0xfff << indexShift
@@ -35,8 +38,8 @@ const (
 	sequenceMultiplier = 0x9e3779b97f4a7c15
 )
 
-// newViewerID returns an odd ID whose arbiters are self and its successor in the roster. So a server registers its
-// own viewers on one connection, however large its region is. The 39 free bits repeat only after as many IDs. The
+// newViewerID returns an odd ID that has the arbiters of self. So a server registers its
+// own viewers on two connections, however large its region is. The 39 free bits repeat only after as many IDs. The
 // token's signature protects the ID, so it need not be unpredictable.
 func (a *arbiter) newViewerID(roster *cluster.Roster, self *cluster.Member) uint64 {
 	servers := roster.ListMembers(cluster.RoleServer, self.Region)
@@ -47,16 +50,26 @@ func (a *arbiter) newViewerID(roster *cluster.Roster, self *cluster.Member) uint
 		uint64(index)<<indexShift&indexMask | free&(1<<lowBitCount-1)<<1 | 1
 }
 
-// selectArbiters depends on nothing but the roster and the ID, which all tokens of a viewer share.
-func selectArbiters(roster *cluster.Roster, viewerID uint64) []cluster.Member {
+// selectArbiters returns the first available server of the viewer's group, and that of the next group. It depends on
+// nothing but the roster and the ID, which all tokens of a viewer share.
+func selectArbiters(roster *cluster.Roster, viewerID uint64) (arbiters []cluster.Member) {
 	if len(roster.ListRegions()) == 0 {
 		return nil
 	}
 	home := slices.MinFunc(roster.ListRegions(), func(left, right string) int {
 		return cmp.Compare((xxh3.HashString(left)^viewerID)&regionMask, (xxh3.HashString(right)^viewerID)&regionMask)
 	})
-	return SelectMembers(roster, cluster.RoleServer, append([]string{home}, roster.ListNearestRegions(home)...),
-		token.Claims{ViewerID: viewerID & indexMask >> indexShift << 1}, arbiterCount)
+	regions := append([]string{home}, roster.ListNearestRegions(home)...)
+	groupCount := uint64(max(len(roster.ListMembers(cluster.RoleServer, home))-1, 0)/arbiterGroupSize + 1)
+	for offset := range uint64(arbiterCount) {
+		group := ((viewerID&indexMask>>indexShift)/arbiterGroupSize + offset) % groupCount
+		candidates := SelectMembers(roster, cluster.RoleServer, regions, token.Claims{ViewerID: group * arbiterGroupSize << 1}, arbiterCount)
+		candidates = slices.DeleteFunc(candidates, func(candidate cluster.Member) bool {
+			return slices.ContainsFunc(arbiters, func(selected cluster.Member) bool { return selected.ID == candidate.ID })
+		})
+		arbiters = append(arbiters, candidates[:min(len(candidates), 1)]...)
+	}
+	return arbiters
 }
 
 // rankedSlot names a slot. rank is when its server last became the viewer's, by that server's wall clock. All

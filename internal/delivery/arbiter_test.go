@@ -154,16 +154,21 @@ func TestArbitersAreInTheRegionOfTheJoin(t *testing.T) {
 	}
 }
 
-func TestServerOfALargeRegionRegistersItsViewersAtOneOtherServer(t *testing.T) {
-	const serverCount, viewerCount = 780, 200
+func listRegionServers(serverCount int) []cluster.Member {
 	members := make([]cluster.Member, serverCount)
 	for index := range members {
-		members[index] = cluster.Member{ID: cluster.NodeID(fmt.Sprint("server-", index)), Role: cluster.RoleServer, Region: "east", Live: true}
+		members[index] = cluster.Member{ID: cluster.NodeID(fmt.Sprintf("server-%03d", index)), Role: cluster.RoleServer, Region: "east", Live: true}
 	}
+	return members
+}
+
+func TestViewersOfALargeRegionHaveFewArbiters(t *testing.T) {
+	const serverCount, viewerCount = 780, 200
+	members := listRegionServers(serverCount)
 	roster, viewerIDs, recordCounts := cluster.NewRoster(members), make(map[uint64]bool), make(map[cluster.NodeID]int)
 	for _, self := range members {
 		var issuer arbiter
-		peers := map[cluster.NodeID]bool{self.ID: true}
+		peers := make(map[cluster.NodeID]bool)
 		for range viewerCount {
 			viewerID := issuer.newViewerID(roster, &self)
 			viewerIDs[viewerID|1] = true
@@ -173,10 +178,28 @@ func TestServerOfALargeRegionRegistersItsViewersAtOneOtherServer(t *testing.T) {
 			}
 		}
 		if len(peers) != arbiterCount {
-			t.Fatalf("%s and the arbiters of its viewers are %d servers, expected %d", self.ID, len(peers), arbiterCount)
+			t.Fatalf("the viewers of %s have %d arbiters, expected %d", self.ID, len(peers), arbiterCount)
 		}
 	}
-	if busiestCount := slices.Max(slices.Collect(maps.Values(recordCounts))); len(viewerIDs) != serverCount*viewerCount || busiestCount != arbiterCount*viewerCount {
-		t.Errorf("%d distinct IDs and at most %d records on a server, expected %d and %d", len(viewerIDs), busiestCount, serverCount*viewerCount, arbiterCount*viewerCount)
+	if actual, expected := len(recordCounts), serverCount/arbiterGroupSize+1; actual != expected {
+		t.Errorf("a server with viewers from all others has %d arbiters, expected %d", actual, expected)
+	}
+	busiestCount, expectedCount := slices.Max(slices.Collect(maps.Values(recordCounts))), arbiterCount*arbiterGroupSize*viewerCount
+	if len(viewerIDs) != serverCount*viewerCount || busiestCount != expectedCount {
+		t.Errorf("%d distinct IDs and at most %d records on a server, expected %d and %d", len(viewerIDs), busiestCount, serverCount*viewerCount, expectedCount)
+	}
+}
+
+func TestViewerHasTwoLiveArbitersWhileTwoServersRun(t *testing.T) {
+	for _, serverCount := range []int{2, 3, arbiterGroupSize, arbiterGroupSize + 1, 2*arbiterGroupSize + 1} {
+		members := listRegionServers(serverCount)
+		viewerID := new(arbiter).newViewerID(cluster.NewRoster(members), &members[serverCount-1])
+		for liveCount := serverCount; liveCount >= arbiterCount; liveCount-- {
+			arbiters := selectArbiters(cluster.NewRoster(members), viewerID)
+			if len(arbiters) != arbiterCount || arbiters[0].ID == arbiters[1].ID || !arbiters[0].Live || !arbiters[1].Live {
+				t.Fatalf("arbiters among %d of %d servers = %v, expected two live ones", liveCount, serverCount, arbiters)
+			}
+			members[slices.IndexFunc(members, func(member cluster.Member) bool { return member.ID == arbiters[liveCount%2].ID })].Live = false
+		}
 	}
 }

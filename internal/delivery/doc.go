@@ -152,7 +152,7 @@
 //
 //   - A server that admits a displaced viewer tells the token's server, which drops its slot and forwards that token's
 //     requests for token.Lifetime. If the message is lost, the old slot expires.
-//   - Each viewer ID has two arbiters: the server where it joined, and the next one of that region in the roster. A
+//   - Each viewer ID has two arbiters in the region where it joined, which arbiterGroupSize servers share. A
 //     slot is registered with them when a resume or a move has its first response, when an HLS player returns to it
 //     after a redirect by a stale replica, and every registrationInterval while it lives. An arbiter that knows two
 //     slots introduces their servers, and the older slot ends once its server hears from the newer one. So no copy of a
