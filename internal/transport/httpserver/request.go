@@ -22,12 +22,14 @@ const emptyLine = "\r\n"
 
 // exchange is the memory of a running request. It belongs to a goroutine, and not to a connection.
 type exchange struct {
-	input    [maxHeaderBytes]byte
 	parser   requestParser
 	response response
 }
 
 var exchanges = sync.Pool{New: func() any { return &exchange{response: response{header: make(http.Header)}} }}
+
+// inputBuffers are held only during a read, so a handler that blocks has none.
+var inputBuffers = sync.Pool{New: func() any { return new([maxHeaderBytes]byte) }}
 
 // AllowHalfClose returns request with a context that never ends. Any other ends at the client's FIN or, for a GET,
 // at its reset. The handler needs timeouts of its own, and must end at a write error.
@@ -50,7 +52,7 @@ func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
 			isOpen = c.serveRequest(&e.response, nil)
 			continue
 		}
-		input, request, err := c.readRequest(e)
+		request, err := c.readRequest(&e.parser)
 		if errors.Is(err, errWouldBlock) {
 			if c.parkConnection(eventInput) {
 				return false
@@ -61,7 +63,7 @@ func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
 			break
 		}
 		if request == nil {
-			c.unread, c.isPolled = bytes.Clone(input), false
+			c.isPolled = false
 			_ = c.server.workers.poller.watchInput(c, false) // It fails only for a closed socket.
 			c.server.standard.adoptConnection(c)
 			return false
@@ -72,36 +74,40 @@ func (c *connection) serveRequests(e *exchange) (holdsResponse bool) {
 	return false
 }
 
-// readRequest returns a simple request, or else the input for net/http. Cookies spread a request over several
-// packets or TLS records, so at errWouldBlock it keeps an incomplete one in c.unread.
-func (c *connection) readRequest(e *exchange) (input []byte, request *http.Request, err error) {
-	size := copy(e.input[:], c.unread)
+// readRequest returns a simple request, or else leaves the input for net/http in c.unread. Cookies spread a request
+// over several packets or TLS records, so at errWouldBlock it keeps an incomplete one there too.
+func (c *connection) readRequest(parser *requestParser) (*http.Request, error) {
+	buffer := inputBuffers.Get().(*[maxHeaderBytes]byte)
+	defer inputBuffers.Put(buffer)
+	size := copy(buffer[:], c.unread)
 	c.unread = nil
 	for {
 		// An error that comes with bytes is returned again by the next read.
-		readSize, err := c.readPlaintext(e.input[size:])
+		readSize, err := c.readPlaintext(buffer[size:])
 		if readSize == 0 {
 			if size > 0 && errors.Is(err, errWouldBlock) {
-				c.unread = bytes.Clone(e.input[:size])
+				c.unread = bytes.Clone(buffer[:size])
 				if len(bytes.TrimPrefix(c.unread, []byte(emptyLine))) > 0 {
 					c.startHeaderTimer()
 				}
 			}
-			return nil, nil, cmp.Or(err, io.ErrNoProgress)
+			return nil, cmp.Or(err, io.ErrNoProgress)
 		}
 		size += readSize
-		input = bytes.TrimPrefix(e.input[:size], []byte(emptyLine))
+		input := bytes.TrimPrefix(buffer[:size], []byte(emptyLine))
 		if len(input) > 0 && !c.server.Connections.setState(c, stateActive) {
-			return nil, nil, net.ErrClosed
+			return nil, net.ErrClosed
 		}
-		if bytes.HasSuffix(input, []byte(emptyLine+emptyLine)) {
-			if request = e.parser.parseSimpleRequest(input); request != nil {
+		isComplete := bytes.HasSuffix(input, []byte(emptyLine+emptyLine))
+		if isComplete {
+			if request := parser.parseSimpleRequest(input); request != nil {
 				c.stopHeaderTimer()
+				return request, nil
 			}
-			return input, request, nil
 		}
-		if size == len(e.input) || !isIncompleteRequest(input) {
-			return input, nil, nil
+		if isComplete || size == len(buffer) || !isIncompleteRequest(input) {
+			c.unread = bytes.Clone(input)
+			return nil, nil
 		}
 	}
 }
