@@ -121,7 +121,7 @@ func (e effects) ReadRecord(stream string) {
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.lifetime, getMetadataTimeout(s.options.Metadata, metadataTimeout))
 		defer cancel()
-		record, err := s.options.Metadata.GetStream(ctx, stream)
+		record, err := s.readRecord(ctx, stream)
 		s.metrics.countMetadataCall("read", err)
 		s.postToNode(classMessage, func(node *ownership.Node, now time.Time) { node.HandleReadResult(now, stream, record, err) })
 	})

@@ -50,6 +50,28 @@ func (c *routeCache) mergeRoute(stream string, route *logpb.Route) *logpb.Route 
 	return route
 }
 
+// removeRoute forgets the route of stream unless it is later than epoch.
+func (c *routeCache) removeRoute(stream string, epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, generation := range []map[string]*logpb.Route{c.current, c.previous} {
+		if generation[stream].GetEpoch() <= epoch {
+			delete(generation, stream)
+		}
+	}
+}
+
+// readRecord returns the current record of stream. A route that is newer, and was known before the read, is from a history
+// that a rollback of the metadata store has lost. No later route might replace it, so readRecord forgets it.
+func (s *Service) readRecord(ctx context.Context, stream string) (metadata.StreamRecord, error) {
+	knownEpoch := s.routes.mergeRoute(stream, nil).GetEpoch()
+	record, err := s.options.Metadata.GetStream(ctx, stream)
+	if err == nil && record.Epoch < knownEpoch {
+		s.routes.removeRoute(stream, knownEpoch)
+	}
+	return record, err
+}
+
 // getKnownRoute returns the newest route that this server knows without I/O, or nil.
 func (s *Service) getKnownRoute(stream string) *logpb.Route {
 	return s.routes.mergeRoute(stream, logpb.EncodeRoute(s.getKnownRecord(stream)))
