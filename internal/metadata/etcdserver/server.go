@@ -21,6 +21,7 @@ import (
 
 	"bitlark.example/bitlark/internal/batching"
 	"bitlark.example/bitlark/internal/config"
+	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/transport/credentials"
 )
@@ -154,6 +155,7 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	}, member.commitGroup)
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.StaticStreamWindowSize(store.WindowBytes), grpc.StaticConnWindowSize(store.WindowBytes),
 		grpc.ChainUnaryInterceptor(member.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.holdStream),
 	}
 	options.ServiceRegister = member.clientServer.Store

@@ -15,6 +15,10 @@ import (
 	"bitlark.example/bitlark/internal/timing"
 )
 
+// WindowBytes is the flow control window of both ends, and the limit of gRPC's dynamic one. With that, each end answers
+// nearly every message with a ping to measure the path.
+const WindowBytes = 16 << 20
+
 // connection tracks the connection to one etcd member. A member can lose data only in a restart,
 // which closes it.
 type connection struct {
@@ -41,6 +45,7 @@ func (c *connection) listDialOptions(dial func(context.Context, string) (net.Con
 			MinConnectTimeout: RequestTimeout / 2,
 		}),
 		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 		grpc.WithPerRPCCredentials(coldStartCheck{c}),
 	}
 }
