@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -109,6 +110,8 @@ func connectProtocols(t *testing.T, offset time.Duration) (pairs [protocolCount]
 
 // forEachOffset runs check with several phases of the two nodes' checks.
 func forEachOffset(t *testing.T, check func(t *testing.T, pairs [protocolCount]*protocolPair)) {
+	// With the race detector, Go crashes if two threads of one bubble run due timers at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for offset := 100 * time.Millisecond; offset < 4*time.Second; offset += 700 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) { check(t, connectProtocols(t, offset)) })
 	}
@@ -154,6 +157,41 @@ func TestHeartbeatsDoNotGrowWithTheSessionsOfAPeer(t *testing.T) {
 		for _, pair := range pairs {
 			pair.checkDisconnects(t, 0, 0)
 		}
+	})
+}
+
+func TestAnswersShareTheWritesOfAnotherSession(t *testing.T) {
+	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+		pairs[0].exchangeMessages(4 * time.Second)
+		takeWriteCount(pairs)
+		var messageCount int64
+		for range 20 {
+			pairs[1].a.SendMessage("b", wrapperspb.Int64(0), []byte("payload"))
+			pairs[2].a.SendMessage("b", wrapperspb.Int64(0), []byte("payload"))
+			messageCount += 2 + pairs[0].exchangeMessages(2*time.Second)
+		}
+		if actual := takeWriteCount(pairs); actual > messageCount+2 {
+			t.Errorf("%d messages have caused %d writes, expected at most a first heartbeat for each one-way session", messageCount, actual)
+		}
+		for _, pair := range pairs {
+			pair.checkDisconnects(t, 0, 0)
+		}
+	})
+}
+
+func TestLostConnectionDoesNotLoseTheAnswersOfAnother(t *testing.T) {
+	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+		for round := range 28 {
+			pairs[0].isDropping.Store(round >= 14)
+			pairs[1].a.SendMessage("b", wrapperspb.Int64(0), nil)
+			pairs[0].exchangeMessages(time.Second)
+		}
+		for range 10 {
+			pairs[1].a.SendMessage("b", wrapperspb.Int64(0), nil)
+			time.Sleep(time.Second)
+		}
+		pairs[0].checkDisconnects(t, 1, 1)
+		pairs[1].checkDisconnects(t, 0, 0)
 	})
 }
 
