@@ -58,8 +58,9 @@ type historyKeeper struct {
 	// sampledRoster is the last roster of an intact etcd, or nil. sampledServers are its servers.
 	sampledRoster  *cluster.Roster
 	sampledServers []cluster.NodeID
-	// snapshot has the Servers and ServerAddresses of the last RetainedHistory, or is nil after a change.
-	snapshot *RetainedHistory
+	// snapshot has the Servers and ServerAddresses of the last RetainedHistory. It is replaced only if they change, so
+	// that a comparison of two results finds the same memory and skips the whole fleet.
+	snapshot RetainedHistory
 }
 
 func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
@@ -69,7 +70,16 @@ func newHistoryKeeper(retained RetainedHistory) *historyKeeper {
 	}
 	maps.Copy(keeper.serverAddresses, retained.ServerAddresses)
 	keeper.keepServers(retained.Servers, knownServerLifetime)
+	keeper.updateSnapshot()
 	return keeper
+}
+
+// updateSnapshot requires k.mu.
+func (k *historyKeeper) updateSnapshot() {
+	servers := slices.Sorted(maps.Keys(k.serverExpiries))
+	if !slices.Equal(servers, k.snapshot.Servers) || !maps.Equal(k.serverAddresses, k.snapshot.ServerAddresses) {
+		k.snapshot = RetainedHistory{Servers: servers, ServerAddresses: maps.Clone(k.serverAddresses)}
+	}
 }
 
 // keepServers requires k.mu.
@@ -104,7 +114,6 @@ func (c *Membership) sampleRoster() {
 	k.keepServers(k.sampledServers, knownServerLifetime) // The lifetime of one that has left starts now.
 	k.sampledRoster = roster
 	k.sampledServers = nil
-	k.snapshot = nil
 	now := time.Now()
 	maps.DeleteFunc(k.serverExpiries, func(_ cluster.NodeID, expiry time.Time) bool { return now.After(expiry) })
 	for _, server := range roster.ListMembers(cluster.RoleServer, cluster.AllRegions) {
@@ -112,6 +121,7 @@ func (c *Membership) sampleRoster() {
 	}
 	k.keepServers(k.sampledServers, knownServerLifetime)
 	maps.DeleteFunc(k.serverAddresses, func(id cluster.NodeID, _ string) bool { return k.serverExpiries[id].IsZero() })
+	k.updateSnapshot()
 }
 
 // GetRetainedHistory returns the value of Options.RetainedHistory for the next process. The caller must not modify it.
@@ -120,10 +130,7 @@ func (c *Membership) GetRetainedHistory() RetainedHistory {
 	k, diskLosses := c.retained, c.members.listDiskLosses()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.snapshot == nil {
-		k.snapshot = &RetainedHistory{Servers: slices.Sorted(maps.Keys(k.serverExpiries)), ServerAddresses: maps.Clone(k.serverAddresses)}
-	}
-	history := *k.snapshot
+	history := k.snapshot
 	history.Ends = slices.Clip(k.ends) // observeRecord only appends.
 	history.DiskLosses = diskLosses
 	return history

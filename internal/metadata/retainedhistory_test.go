@@ -132,3 +132,20 @@ func TestLaterReportDoesNotUndoARemovalInAFence(t *testing.T) {
 	requireSuccess(t, startInFence(t, etcd.NewOptions(t, cluster.Member{ID: "directory"})).RemoveMember(t.Context(), "gone"))
 	returnServer(t, etcd, "a", metadata.RetainedHistory{Servers: []cluster.NodeID{"a", "gone"}})
 }
+
+// A server compares its history with the saved one twice a second, which takes constant time only for the same memory.
+func TestRetainedServersKeepTheirMemoryWhileTheyDoNotChange(t *testing.T) {
+	t.Parallel()
+	client := metadatatest.StartEtcd(t, 1).StartClient(t, newMember("a"))
+	before := client.GetRetainedHistory()
+	client.SetDraining()
+	testwait.WaitUntil(t, time.Minute, func() error {
+		if member, _ := client.GetRoster().GetMember("a"); !member.Draining {
+			return errors.New("the roster has not changed")
+		}
+		return nil
+	})
+	if after := client.GetRetainedHistory(); &after.Servers[0] != &before.Servers[0] {
+		t.Errorf("the servers %v are a copy, expected the previous slice", after.Servers)
+	}
+}
