@@ -156,7 +156,8 @@ func startLockedMember(settings config.Metadata, secrets credentials.Secrets, di
 	options.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(store.WindowBytes), grpc.StaticConnWindowSize(store.WindowBytes),
-		grpc.ChainUnaryInterceptor(member.holdRequest, member.interceptRequest), grpc.ChainStreamInterceptor(member.holdStream),
+		grpc.ChainUnaryInterceptor(member.holdRequest, member.interceptRequest, newStatusGuard(member.isRemovedFromCluster)),
+		grpc.ChainStreamInterceptor(member.holdStream),
 	}
 	options.ServiceRegister = member.clientServer.Store
 	if member.Etcd, err = embed.StartEtcd(options); err != nil {
