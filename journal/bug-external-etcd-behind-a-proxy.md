@@ -56,10 +56,11 @@ and etcd started from the copy. Number 1 had two contents in 2 of 2 runs.
 | **The first transaction decides, and every access to the record completes it** | Chosen. Package `ownership` still sees one atomic swap with an unknown outcome |
 
 **Fix.** The first transaction has the conditions on the replaced holders, and the second no longer has them. Reads, listings and sealed swaps complete a pending swap first,
-so a holder that returns finds the new epoch. A server reads the record after each failed swap, and the scan for abandoned streams lists the records.
+so a holder that returns finds the new epoch. The scan for abandoned streams lists the records.
+A server whose swap has failed now keeps the stream's state until a read has succeeded. It used to forget the stream during an outage, also with embedded etcd, and so never ran the epoch's timeouts.
 
 **Tests.** `TestSealedSwapDoesNotOvertakeOneThatAProxyDelays`, `TestReadCompletesAPendingSwapWhoseReplacedHolderHasReturned`, `TestPendingSwapRequiresThatTheReplacedHoldersHaveStopped`,
-`TestListingCompletesAnAbandonedPendingSwap`. `TestOutdatedPendingSwapIsNotCompleted` lost its case of a live holder, which is now the opposite rule.
+`TestListingCompletesAnAbandonedPendingSwap`, `TestOwnerLearnsOfItsSwapAfterAnOutageThatHasHiddenTheOutcome`. `TestOutdatedPendingSwapIsNotCompleted` lost its case of a live holder, which is now the opposite rule.
 
 **Cost,** only with an external etcd: one more key in each read and sealed swap, and no further round trip.
 

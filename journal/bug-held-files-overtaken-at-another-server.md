@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of HLS ingest. After a restore of etcd that ended an outage of 40 s, 2 of 4 runs lost files: 7 of 25 of each variant of one stream, or 1 of 26 of another.
 
 **Cause.** The directory node starts again at a restore. It sent the newer files to the first server that reported, or to the stream's new owner. There a file waited 2 s for its predecessor,
-while the first server was still checking the key, or saving its backlog at 100 ms a file. The logs suggested a second cause within one server. That was a wrong guess: the owner logs the drop, and a server that saves logs nothing.
+while the first server was still checking the key, or saving its backlog at 100 ms a file. A second cause within one server was suspected, because only one had logged a rejection. None was found.
 
 **Fix.**
 
@@ -31,4 +31,4 @@ Test: `TestNodeThatRunsAgainAnswersPipelinedUploads`. The choice needs the reque
 Each counted 64 KiB for a connection that it no longer has, so 8 variants of 1 s reached the limit after 64 s. A held request now counts 16 KiB against its stream, and still 64 KiB against the node.
 The bodies count in full, so a stream of 8 Mbit/s still reaches the limit after about a minute. Test: `TestStreamHoldsTheSmallRequestsOfEightVariantsForTwoMinutes`.
 
-**Result with ffmpeg.** In 4 of 4 runs of the restore, all 8 streams are whole, including the persistent one.
+**Result with ffmpeg.** In 4 of 4 runs of the restore, all 8 streams are whole, including the persistent one. After an outage of 105 s, 8 variants of 1 s are whole, in one run.

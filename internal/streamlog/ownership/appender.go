@@ -80,7 +80,19 @@ func (a *appender) enterEpoch(pending *unsavedEntry) {
 func (a *appender) canStartEntry() bool {
 	s := a.stream
 	return s.role == roleOwner && s.isOpen() && a.pending == nil && s.getNextPosition() <= s.record.ReservedLimit &&
-		s.detector.isTrusted() && !s.coordinator.isDomainMoveDue()
+		s.detector.isTrusted() && !s.coordinator.isDomainMoveDue() && !a.mayBackupHaveTakenOver()
+}
+
+// mayBackupHaveTakenOver reports whether the backup may have saved later uploads during a pause of this server, or its own silence.
+// The next epoch would keep an entry that is sent now, and a rollback of the metadata store can hide that its number is used.
+func (a *appender) mayBackupHaveTakenOver() bool {
+	s := a.stream
+	n := s.node
+	if timing.GetLater(s.detector.confirmedAt, a.enteredAt).Before(n.pauseEndedAt) || s.detector.partnerRestarted {
+		return true
+	}
+	heardAt := timing.GetLater(n.openPeer(s.record.Backup.ID).pongAt, a.enteredAt)
+	return n.now.Sub(heardAt) > silenceTimeout+partnerGrace && !n.lacksCPU()
 }
 
 // startEntry writes header, which has the next position, to the owner's disk.

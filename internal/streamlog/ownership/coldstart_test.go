@@ -1,12 +1,12 @@
 package ownership_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
 func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
-	const minNumber = 1_800_000_000_000_000
 	checkUpload := func(sim *simulation, target *server, index, expected uint64) {
 		t.Helper()
 		if actual := sim.waitForOutcome(target.submitRequest(newRequest("a", index))); actual.Number != expected {
@@ -15,7 +15,9 @@ func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
 		sim.requireNoViolation(t)
 	}
 	sim := startIdleBroadcast(t)
+	minNumber := uint64(sim.now.UnixMicro())
 	sim.record.Store.ColdStartMinimum = minNumber
+	sim.runFor(2 * time.Second) // The holders confirm their epoch after the cold start.
 	sim.listHolders()[0].crashProcess(time.Hour)
 	sim.runFor(10 * time.Second)
 	checkUpload(sim, sim.listHolders()[0], 1, 2)
@@ -28,4 +30,30 @@ func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
 	vacant.record.Store.ColdStartMinimum = minNumber
 	vacant.runFor(time.Second)
 	checkUpload(vacant, vacant.servers[0], 0, minNumber+1)
+}
+
+// The partner takes over and saves a number. Its pair is then lost, and the metadata store starts from an earlier copy.
+func TestPausedHolderReusesNoNumberOfAnEpochThatARollbackHasLost(t *testing.T) {
+	for holderIndex := range 2 {
+		sim := startIdleBroadcast(t)
+		sim.runFor(2 * time.Second)
+		holders, copied := sim.listHolders(), sim.storeState
+		paused, resumesAt := holders[holderIndex], sim.now.Add(7*time.Second)
+		bystander := sim.servers[slices.IndexFunc(sim.servers, func(s *server) bool { return !slices.Contains(holders, s) })]
+		paused.pausedUntil, bystander.pausedUntil = resumesAt, resumesAt
+		sim.runFor(5 * time.Second)
+		lost := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 1)))
+		sim.cutLinks([]*server{paused, bystander}, sim.listHolders(), sim.now.Add(time.Hour))
+		for _, holder := range sim.listHolders() {
+			holder.crashProcess(time.Hour)
+		}
+		sim.storeState, sim.exposures = copied, nil // An undetected rollback hides the lost segments from proofs.
+		sim.record.Store.ColdStartMinimum = uint64(sim.now.UnixMicro())
+		paused.submitRequest(newRequest("a", 2)) // It arrives before the failover.
+		sim.runFor(20 * time.Second)
+		actual := sim.waitForOutcome(sim.listHolders()[0].submitRequest(newRequest("a", 2)))
+		if lost.Number != 2 || actual.Number <= lost.Number {
+			t.Errorf("holder %d saved number %d (%v) after the lost number %d, expected a higher one", holderIndex, actual.Number, actual.Problem, lost.Number)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
@@ -51,8 +52,8 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	minNumber := s.node.minNumber // A restored record may be older than the lost ones.
 	next.Epoch = max(next.Epoch, minNumber+1)
 	continueAbove(&next, minNumber)
-	// A running holder would have detected a rollback of the metadata store. Without one, the record may be an old copy.
-	if co.isUnsealed() {
+	// After a cold start of the metadata store, the record may be an old copy. Only both holders together exclude that.
+	if co.isUnsealed() || (co.replacesPartner(next) && co.isPartnerSilentSinceColdStart()) {
 		continueAbove(&next, previous.Store.ColdStartMinimum)
 	}
 
@@ -99,6 +100,20 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 // isUnsealed reports whether the next epoch follows no seal.
 func (co *coordinator) isUnsealed() bool {
 	return co.stream.recoverer.recovery != nil || co.stream.isUnassigned()
+}
+
+// replacesPartner reports whether this holder starts next without the process of its partner.
+func (co *coordinator) replacesPartner(next metadata.StreamRecord) bool {
+	s := co.stream
+	return s.role != roleNone && next.Owner != s.getPartner() && next.Backup != s.getPartner()
+}
+
+// isPartnerSilentSinceColdStart reports whether the partner may have started a later epoch that the metadata store has lost.
+// The cold-start minimum is the wall time of that start in microseconds. The epoch names this process, so it is younger.
+func (co *coordinator) isPartnerSilentSinceColdStart() bool {
+	s := co.stream
+	confirmedAt := s.node.getWallTime(timing.GetLater(s.detector.confirmedAt, s.node.startedAt))
+	return s.record.Store.ColdStartMinimum > uint64(max(confirmedAt.UnixMicro(), 0))
 }
 
 // buildSwapOptions returns the conditions for the swap of the result of buildRecord.

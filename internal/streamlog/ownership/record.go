@@ -29,6 +29,8 @@ type recordAccess struct {
 	scheduledAt            time.Time // The last call of scheduleRead.
 
 	swap *swapAttempt
+	// swapFailedAt is the end of a swap whose outcome no later answer has shown, or zero.
+	swapFailedAt time.Time
 }
 
 type swapAttempt struct {
@@ -114,6 +116,7 @@ func (ra *recordAccess) startSwap(record metadata.StreamRecord, options metadata
 	if reason.IsFailure() {
 		options.FailoverReason = string(reason)
 	}
+	options.ReplacesPartner = s.coordinator.replacesPartner(record)
 	s.node.effects.SwapRecord(record, options)
 }
 
@@ -137,6 +140,7 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 	attempt := s.access.swap
 	s.access.swap = nil
 	if err != nil {
+		s.access.swapFailedAt = n.now
 		s.access.handleMetadataError()
 	} else {
 		if swapped && attempt.reason != reasonNone {
@@ -151,6 +155,9 @@ func (n *Node) HandleSwapResult(now time.Time, name string, current metadata.Str
 func (ra *recordAccess) handleMetadataAnswer(record metadata.StreamRecord, startedAt time.Time) {
 	s := ra.stream
 	ra.answeredAt, s.node.budgets.isMetadataFailing = s.node.now, false
+	if !startedAt.Before(ra.swapFailedAt) {
+		ra.swapFailedAt = time.Time{}
+	}
 	s.adoptRecord(record, startedAt)
 	if s.role != roleNone && record.Epoch == s.record.Epoch {
 		s.detector.proveByRecord(startedAt)
@@ -163,6 +170,9 @@ func (ra *recordAccess) handleMetadataError() {
 	ra.retryAt = s.node.now.Add(metadataRetryDelay + jitter)
 	ra.answeredAt, s.node.budgets.isMetadataFailing = time.Time{}, true
 	ra.requestRead()
+	if !ra.swapFailedAt.IsZero() { // This server may own an epoch, whose timeouts run only once it has read the record.
+		s.keepUntil = s.node.now.Add(idleStateLifetime)
+	}
 	if s.recoverer.recovery != nil {
 		s.recoverer.recovery.unresponsiveSince = s.node.now // This server may be the one that is partitioned.
 	}
