@@ -148,8 +148,10 @@ func (p *monitoredPeer) checkSessions(now instant) {
 			owing = append(owing, s)
 		}
 	}
-	if p.owing.Store(nil); len(owing) > 0 {
+	if len(owing) > 0 {
 		p.owing.Store(new(owing))
+	} else {
+		p.owing.Store(nil)
 	}
 	silence := now - p.lastReadAt
 	for index, s := range p.sessions {

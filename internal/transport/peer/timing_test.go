@@ -9,10 +9,10 @@ import (
 
 func TestTimingsKeepTheirInequalities(t *testing.T) {
 	timingtest.CheckInequalities(t, map[string]timingtest.Inequality{
-		"a session survives two lost heartbeats":                    {Shorter: 3*heartbeatInterval + timeouts.PathAllowance, Longer: silenceTimeout},
-		"a running peer is never overdue":                           {Shorter: heartbeatAge + checkInterval + 2*timeouts.PathAllowance, Longer: overdueAge},
-		"the probes of an overdue peer have time for their answers": {Shorter: overdueAge + checkInterval + 2*timeouts.PathAllowance, Longer: silenceTimeout},
-		"a handshake has time for its round trips":                  {Shorter: 4 * timeouts.PathAllowance, Longer: handshakeTimeout},
-		"a failed session ends before an idle one":                  {Shorter: silenceTimeout, Longer: idleTimeout},
+		"a session survives two lost heartbeats":   {Shorter: 3*heartbeatInterval + timeouts.PathAllowance, Longer: silenceTimeout},
+		"a running peer is never overdue":          {Shorter: heartbeatAge + checkInterval + 2*timeouts.PathAllowance, Longer: overdueAge},
+		"a late probe has time for its answer":     {Shorter: overdueAge + checkInterval + timeouts.PathAllowance, Longer: silenceTimeout},
+		"a handshake has time for its round trips": {Shorter: 4 * timeouts.PathAllowance, Longer: handshakeTimeout},
+		"a failed session ends before an idle one": {Shorter: silenceTimeout, Longer: idleTimeout},
 	})
 }

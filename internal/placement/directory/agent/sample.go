@@ -39,7 +39,10 @@ func newSample(server cluster.NodeID, load placement.ServerLoad, replicas []plac
 	if keptCount < len(previous.replicas) {
 		changes.RemovedStreams = listRemovedStreams(previous.replicas, replicas)
 	}
-	return &sample{server, previous.index + 1, load, applyChanges(previous.replicas, &changes), wire.EncodeReport(&changes), make(chan struct{})}
+	return &sample{
+		server: server, index: previous.index + 1, load: load, replicas: applyChanges(previous.replicas, &changes),
+		changes: wire.EncodeReport(&changes), replaced: make(chan struct{}),
+	}
 }
 
 func listRemovedStreams(previous map[string]*placement.ReplicaReport, replicas []placement.ReplicaReport) (streams []string) {
