@@ -54,6 +54,7 @@ func (c *ServerCommand) Run(ctx context.Context, terminated terminationSignal, p
 		return checkServer(parsed, c.Settings)
 	}
 	heap.LimitGarbage()
+	heap.ReserveHugePages()
 	return runNode(ctx, new(node.ServerProcess).RunServer, c.Settings, c.Process.newEnvironment(c.Settings.ID, terminated))
 }
 

@@ -1,4 +1,4 @@
-// Package heap sets when a node collects its garbage.
+// Package heap sets when a node collects its garbage, and the size of its pages.
 package heap
 
 import (

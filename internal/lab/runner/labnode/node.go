@@ -51,6 +51,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer, logger *slog.Lo
 	switch {
 	case nodeConfig.Server != nil:
 		heap.LimitGarbage()
+		heap.ReserveHugePages()
 		reader.capacityBps = nodeConfig.Server.CapacityMbps * bitsPerMegabit
 		group.Go(func() error { return node.RunServer(ctx, *nodeConfig.Server, environment) })
 	case nodeConfig.Directory != nil:

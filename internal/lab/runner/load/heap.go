@@ -9,6 +9,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"bitlark.example/bitlark/internal/host/heap"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -46,7 +47,7 @@ func emptyHeap() {
 
 func allocateGarbage() {
 	garbage := make([]byte, debug.SetMemoryLimit(-1)/chunksPerHeap)
-	requestHugePages(garbage)
+	heap.RequestHugePages(garbage)
 	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
 		garbage[offset] = 1
 	}

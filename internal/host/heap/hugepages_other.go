@@ -1,0 +1,6 @@
+//go:build !linux
+
+package heap
+
+// RequestHugePages does nothing.
+func RequestHugePages([]byte) {}
