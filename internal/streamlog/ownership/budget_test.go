@@ -32,6 +32,7 @@ type loadedServer struct {
 	metadataErr error
 
 	readCounts map[string]int
+	pingTimes  map[cluster.NodeID][]time.Time
 	// tickReadCount and tickSwapCount are those of the current tick, and the maxima those of any.
 	tickReadCount, tickSwapCount, maxTickReadCount, maxTickSwapCount int
 	readCount, swapCount, failoverCount, fetchCount                  int
@@ -41,6 +42,7 @@ type loadedServer struct {
 func startLoadedServer(t *testing.T, missingCount uint64) *loadedServer {
 	s := &loadedServer{
 		now: time.Now(), records: make(map[string]metadata.StreamRecord), isSilent: make(map[cluster.NodeID]bool), readCounts: make(map[string]int),
+		pingTimes: make(map[cluster.NodeID][]time.Time),
 	}
 	holders := make([]metadata.Holder, 4)
 	for index := range holders {
@@ -118,6 +120,7 @@ func (s *loadedServer) SendMessage(to cluster.NodeID, message *logpb.Message, _ 
 	answer := &logpb.Message{Stream: message.Stream}
 	switch kind := message.Kind.(type) {
 	case *logpb.Message_Ping:
+		s.pingTimes[to] = append(s.pingTimes[to], s.now)
 		pong := &logpb.Pong{PingBootId: 1, BootId: 1, PingSentNanos: kind.Ping.SentNanos}
 		for _, asked := range kind.Ping.Streams {
 			pong.Streams = append(pong.Streams, &logpb.StreamStatus{Stream: asked.Stream, Epoch: asked.Epoch, State: logpb.EpochState_EPOCH_STATE_OPEN})

@@ -95,8 +95,7 @@ func (n *Node) sendPings() {
 		if n.now.Sub(p.lastPingAt) > silenceTimeout {
 			p.answeredPingAt = time.Time{}
 		}
-		// Half a tick keeps timer jitter from postponing the ping by a whole tick.
-		p.lastPingAt, p.nextPingAt = n.now, n.now.Add(pingInterval-TickInterval/2)
+		p.lastPingAt, p.nextPingAt = n.now, n.computeNextPingTime()
 		n.sendMessage(id, &logpb.Message{Kind: &logpb.Message_Ping{Ping: pings[id]}}, nil)
 	}
 	maps.DeleteFunc(n.peers, func(_ cluster.NodeID, p *peer) bool {
@@ -104,6 +103,19 @@ func (n *Node) sendPings() {
 		return !isInRepair && slices.Max(p.pendingFetchBytes[:]) == 0 &&
 			n.now.Sub(timing.GetLater(p.lastPingAt, timing.GetLater(p.fetchedAt, p.bodySentAt))) > idleStateLifetime
 	})
+}
+
+// computeNextPingTime joins the next round of the other peers. The proofs of all streams then arise within one round trip, and
+// share one message to each replica's server (journal/cost-of-replicas.md).
+func (n *Node) computeNextPingTime() time.Time {
+	// Half a tick keeps timer jitter from postponing the ping by a whole tick.
+	nextPingAt := n.now.Add(pingInterval - TickInterval/2)
+	for _, p := range n.peers {
+		if p.nextPingAt.After(n.now) {
+			nextPingAt = timing.GetEarlier(nextPingAt, p.nextPingAt)
+		}
+	}
+	return nextPingAt
 }
 
 func (n *Node) handlePing(from cluster.NodeID, ping *logpb.Ping) {
