@@ -47,7 +47,9 @@ func (h *Hub) applyAccess(key cluster.ReplicaKey, encoded *replicapb.Status, bat
 	}
 }
 
-func (h *Hub) handleStatusMessage(from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time) {
+func (h *Hub) handleStatusMessage(
+	from cluster.NodeID, key cluster.ReplicaKey, encoded *replicapb.Status, batch *replicapb.Batch, now time.Time,
+) {
 	h.applyAccess(key, encoded, batch, now)
 	// Without a replica the answer is an unsubscribe, which the lock orders before a new subscription.
 	r := h.lockReplica(key)

@@ -13,7 +13,8 @@ func (h *Hub) encodeLease(encoded *replicapb.Status, stream string, anchor clock
 		return
 	}
 	if lease := h.options.Leases.GetLease(stream); lease.IsValid() {
-		encoded.HasLease, encoded.LeaseIssuedAt, encoded.LeasePolicy = true, anchor.convertTime(lease.IssuedAt), access.EncodePolicy(lease.Policy)
+		encoded.HasLease, encoded.LeaseIssuedAt = true, anchor.convertTime(lease.IssuedAt)
+		encoded.LeasePolicy = access.EncodePolicy(lease.Policy)
 	}
 }
 

@@ -39,8 +39,9 @@ func (r *Replica) forwardProof(now time.Time) {
 	if r.isOrigin && r.cache.proof.ValidAt.Sub(s.sentProof.ValidAt) < minProofSpacing {
 		return
 	}
-	deadline := timing.GetEarlier(s.statusSentAt.Add(maxStatusInterval),
-		r.hub.clock.convertToLocalTime(s.sentProof.ValidAt).Add(maxReplacedProofAge))
+	// A queue in the network ages a proof at least on its ping and its pong. More messages would prolong that queue.
+	maxAge := maxReplacedProofAge + 2*r.hub.GetQueueDelay()
+	deadline := timing.GetEarlier(s.statusSentAt.Add(maxStatusInterval), r.hub.clock.convertToLocalTime(s.sentProof.ValidAt).Add(maxAge))
 	s.statusSentAt, s.sentProof = now, r.cache.proof
 	for _, target := range s.byID {
 		encoded := r.encodeStatus(target.link, false)

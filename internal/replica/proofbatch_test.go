@@ -24,7 +24,7 @@ func (c *testCluster) startPhasedStream(name string, phase time.Duration, isSile
 	peertest.StartService(c.t, func(ctx context.Context) error {
 		for delay := phase; timing.SleepFor(ctx, delay); delay = proofInterval {
 			if isSilent == nil || !isSilent.Load() {
-				origin.PublishProof(location, segment.Proof{NewestNumber: 1, ValidAt: time.Now()})
+				origin.PublishProof(location, segment.Proof{NewestNumber: 1, ValidAt: time.Now().Add(-2 * c.network.getExtraDelay())})
 			}
 		}
 		return nil
@@ -81,6 +81,26 @@ func TestRoutineProofsOfALinkShareMessagesWithinTheirDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueueInTheNetworkAddsNoMessagesOfProofs(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		c.startReplica("g", "owner") // Its statuses show the queue.
+		for index := range 10 {
+			c.startPhasedStream(fmt.Sprint("stream-", index), time.Duration(index)*15*time.Millisecond, nil, "a")
+		}
+		expected, _ := c.measureProofs("g")
+		c.network.setExtraDelay(200 * time.Millisecond)
+		if actual, _ := c.measureProofs("g"); actual > 1.2*expected {
+			t.Errorf("messages for each round behind a queue = %v, expected %v as without it", actual, expected)
+		}
+	})
+}
+
+func (n *faultyNetwork) getExtraDelay() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.extraDelay
 }
 
 func TestWaitsOfAChainShareOneAllowance(t *testing.T) {
