@@ -44,8 +44,8 @@ type Options struct {
 	Backbone *Backbone
 	// InitialWindow is Path.InitialWindow for everything that this process sends.
 	InitialWindow int
-	// CoalesceResponses delivers the headers of a response to a client together with its body, if
-	// the client's link carries that body in 250 ms and it is not the connection's first.
+	// CoalesceResponses delivers the headers of a server's response or peer message together with its body, if
+	// the receiver's link carries that body in 250 ms and it is not the connection's first.
 	// That leaves three packets for each delivery, and saves a tenth of the load's CPU time. It is off
 	// because the headers then arrive late, by seconds on a saturated link. Turn it on when the
 	// hosts' CPU limits a run. See journal/load-generator-cpu.md.
