@@ -20,6 +20,8 @@ const (
 	maxLastingClients      = 16
 	holderIdleTimeout      = 2 * time.Minute
 	shortHolderIdleTimeout = 12 * time.Second
+	// unusedClientLifetime exceeds every call and holderIdleTimeout. An idle client keeps memory and a goroutine.
+	unusedClientLifetime = 2 * holderIdleTimeout
 	// flowControlWindow lets a whole segment cross a long link without waiting for a window update.
 	flowControlWindow = 16 << 20
 )
@@ -46,18 +48,24 @@ type connectionKey struct {
 	index uint32
 }
 
-// holderPool keeps one lazily connecting client for each connectionKey.
+// holderPool keeps one lazily connecting client for each recently used connectionKey.
 type holderPool struct {
 	network *peer.Network
 	self    cluster.NodeID
 	local   holder
 
-	mu          sync.Mutex // Guards connections, which is nil after closeConnections.
-	connections map[connectionKey]*grpc.ClientConn
+	mu          sync.Mutex // Guards the fields below. connections is nil after closeConnections.
+	connections map[connectionKey]*pooledClient
+	sweptAt     time.Time
+}
+
+type pooledClient struct {
+	*grpc.ClientConn
+	usedAt time.Time
 }
 
 func newHolderPool(network *peer.Network, self cluster.NodeID, local holder) *holderPool {
-	return &holderPool{network: network, self: self, local: local, connections: make(map[connectionKey]*grpc.ClientConn)}
+	return &holderPool{network: network, self: self, local: local, connections: make(map[connectionKey]*pooledClient)}
 }
 
 func (p *holderPool) getHolder(key connectionKey) (holder, error) {
@@ -70,6 +78,7 @@ func (p *holderPool) getHolder(key connectionKey) (holder, error) {
 		return nil, errStopped
 	}
 	if p.connections[key] == nil {
+		p.deleteUnusedClients()
 		idleTimeout := holderIdleTimeout
 		if len(p.connections) >= maxLastingClients {
 			idleTimeout = shortHolderIdleTimeout
@@ -82,9 +91,25 @@ func (p *holderPool) getHolder(key connectionKey) (holder, error) {
 		if err != nil {
 			return nil, fmt.Errorf("create client of server %q: %w", key.id, err)
 		}
-		p.connections[key] = connection
+		p.connections[key] = &pooledClient{ClientConn: connection}
 	}
-	return logpb.NewHolderClient(p.connections[key]), nil
+	client := p.connections[key]
+	client.usedAt = time.Now()
+	return logpb.NewHolderClient(client.ClientConn), nil
+}
+
+// deleteUnusedClients requires p.mu. Those clients have no connection, so Close does not wait for the network.
+func (p *holderPool) deleteUnusedClients() {
+	if time.Since(p.sweptAt) < shortHolderIdleTimeout {
+		return
+	}
+	p.sweptAt = time.Now()
+	for key, client := range p.connections {
+		if time.Since(client.usedAt) > unusedClientLifetime {
+			client.Close()
+			delete(p.connections, key)
+		}
+	}
 }
 
 func (p *holderPool) closeConnections() {
