@@ -8,7 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/transport/peer"
 )
 
-// saveConnectionCount is the number of connections that carry the saves from one server to another, and the number for its forwarded uploads.
+// saveConnectionCount is the number of connections for the saves from one server to another, and the number for its forwarded uploads.
 // One carries a TCP window in each round trip, which is under 1 Gbit/s between continents. The streams of one pair
 // can exceed that after a takeover.
 const saveConnectionCount = 4

@@ -36,7 +36,8 @@ func (s *stream) isPairHealthy() bool {
 
 // isUploading reports whether the broadcast runs, and is far from being overdue.
 func (s *stream) isUploading() bool {
-	return s.record.Live && s.record.OverdueSinceNanos == 0 && s.activity.getTimeoutAt().Sub(s.node.now) >= broadcastTimeout-publisherFailoverTime
+	return s.record.Live && s.record.OverdueSinceNanos == 0 &&
+		s.activity.getTimeoutAt().Sub(s.node.now) >= broadcastTimeout-publisherFailoverTime
 }
 
 // mayNeedMaintenance reports whether the owner may have to move its backup, or to change or read the record.
