@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/nodebench/load"
@@ -65,10 +66,13 @@ func listScenarios() []scenario {
 		}
 	}
 	addScenario("tls-25g", 4, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 4167, Interval: segmentDuration})
-	for _, suffix := range []string{"", "-parts"} {
-		addScenario("tls-reference-link"+suffix, 1, load.Spec{TLS: true, Protocol: load.ProtocolLive, ConnectionCount: 250, StreamCount: 10, Interval: segmentDuration})
+	// nginx sends plain bodies without a copy, so its CPU time is the limit of any TLS server on this link.
+	for _, name := range []string{"plain-reference-link", "tls-reference-link", "tls-reference-link-parts"} {
+		addScenario(name, 1, load.Spec{
+			TLS: strings.HasPrefix(name, "tls"), Protocol: load.ProtocolLive, ConnectionCount: 250, StreamCount: 10, Interval: segmentDuration,
+		})
 		added := &scenarios[len(scenarios)-1]
-		added.hasReferenceLink, added.hasParts = true, suffix != ""
+		added.hasReferenceLink, added.hasParts = true, strings.HasSuffix(name, "-parts")
 	}
 	addScenario("window-flood", 2, load.Spec{Protocol: load.ProtocolLive, ConnectionCount: 1500, WindowConnectionCount: 200, Interval: segmentDuration})
 	for _, size := range []struct{ viewerCount, streamCount int }{{1500, 1}, {7500, 1}, {15000, 1}, {2500, 200}, {2500, 2000}} {
