@@ -20,3 +20,6 @@ func CheckAlgorithm(string) error { return nil }
 
 // ShortenTailLossRecovery does nothing, as SetAlgorithm does.
 func ShortenTailLossRecovery(syscall.Conn) {}
+
+// LimitUnsentBytes does nothing, as SetAlgorithm does.
+func LimitUnsentBytes(syscall.Conn, int) {}
