@@ -160,10 +160,12 @@ type slowProtocolConn struct {
 	slowPathConn
 	protocol  string
 	slowCount *atomic.Int64
+	// hasWritten is true after the handshake. The answers in later writes name the protocols of other connections.
+	hasWritten *atomic.Bool
 }
 
 func (c slowProtocolConn) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte(c.protocol)) {
+	if !c.hasWritten.Swap(true) && bytes.Contains(data, []byte(c.protocol)) {
 		c.timePerByte.Store(int64(2 * time.Second / testMaxSegmentBytes))
 		c.slowCount.Add(1)
 	}
@@ -175,7 +177,7 @@ func TestOneSlowConnectionDoesNotMakeARepairLate(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var slowCount atomic.Int64
 		wrapConnection := func(connection net.Conn, latency *atomic.Int64) net.Conn {
-			return slowProtocolConn{slowPathConn{addLatency(connection, latency), new(atomic.Int64)}, "ingest-repair-1", &slowCount}
+			return slowProtocolConn{slowPathConn{addLatency(connection, latency), new(atomic.Int64)}, "ingest-repair-1", &slowCount, new(atomic.Bool)}
 		}
 		missingCount := countMissingAfterRepairOnPath(t, 170*time.Millisecond, wrapConnection, windowShape{10, 30, testMaxSegmentBytes, 7 * time.Second})
 		if slowCount.Load() != 1 {
