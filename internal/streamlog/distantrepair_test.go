@@ -177,7 +177,8 @@ func TestOneSlowConnectionDoesNotMakeARepairLate(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var slowCount atomic.Int64
 		wrapConnection := func(connection net.Conn, latency *atomic.Int64) net.Conn {
-			return slowProtocolConn{slowPathConn{addLatency(connection, latency), new(atomic.Int64)}, "ingest-repair-1", &slowCount, new(atomic.Bool)}
+			path := slowPathConn{addLatency(connection, latency), new(atomic.Int64)}
+			return slowProtocolConn{path, "ingest-repair-1", &slowCount, new(atomic.Bool)}
 		}
 		missingCount := countMissingAfterRepairOnPath(t, 170*time.Millisecond, wrapConnection, windowShape{10, 30, testMaxSegmentBytes, 7 * time.Second})
 		if slowCount.Load() != 1 {
