@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// snapshotRequestInterval spaces the admin requests of all hosts, up to maxSnapshotDuration in all.
+	// snapshotRequestInterval spaces the streams in the admin requests of all hosts, up to maxSnapshotDuration in all.
 	snapshotRequestInterval = 3 * time.Millisecond
 	maxSnapshotDuration     = 10 * time.Second
 	// snapshotLeadTime lets the last request, which needs round trips to all regions, end before the fault.
@@ -34,7 +34,7 @@ func (i *Injector) takeSnapshot(ctx context.Context, clock plan.Clock, faultAt, 
 	var requests sync.WaitGroup
 	for index, stream := range streams {
 		requestAt := max(faultAt-snapshotLeadTime-time.Duration(index)*interval, stream.StartAt)
-		if index%len(i.Plan.Hosts) != i.Host || stream.StartAt > faultEnd || stream.EndAt < faultAt {
+		if !i.observesStream(index) || stream.StartAt > faultEnd || stream.EndAt < faultAt {
 			continue
 		}
 		deadline := faultAt
@@ -60,6 +60,13 @@ func (i *Injector) takeSnapshot(ctx context.Context, clock plan.Clock, faultAt, 
 	}
 	requests.Wait()
 	return snapshot
+}
+
+// observesStream reports whether the stream with streamIndex is in this host's share. Each stream is in the shares of two
+// hosts, because a host that stalls before a fault, or is lost, reports nothing, and no later request can replace its answers.
+func (i *Injector) observesStream(streamIndex int) bool {
+	hostCount := len(i.Plan.Hosts)
+	return streamIndex%hostCount == i.Host || (streamIndex+hostCount/2)%hostCount == i.Host
 }
 
 // readPlacement returns the placement that a fault has found. Once the fault has begun, sources and later epochs may

@@ -3,12 +3,14 @@ package fault
 import (
 	"context"
 	"errors"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/lab/runner/plan/plantest"
+	"bitlark.example/bitlark/internal/lab/runner/result"
 )
 
 func TestSnapshotHasOnlyPlacementsThatTheFaultHasNotChanged(t *testing.T) {
@@ -46,5 +48,27 @@ func TestSnapshotHasOnlyPlacementsThatTheFaultHasNotChanged(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestSnapshotIsCompleteWithoutAnyOneHost(t *testing.T) {
+	const faultAt = 15 * time.Second
+	for _, hostCount := range []int{2, 3, 5} {
+		for stalledHost := range hostCount {
+			synctest.Test(t, func(t *testing.T) {
+				merged := make(result.Snapshot)
+				var streamCount int
+				for host := range hostCount {
+					p := plantest.NewPlan(t)
+					p.Hosts, streamCount = make([]string, hostCount), len(p.Scenario.Streams)
+					if injector := (&Injector{Plan: p, Host: host, GetStream: getFakeStream}); host != stalledHost {
+						maps.Copy(merged, injector.takeSnapshot(t.Context(), p.NewClock(), faultAt, faultAt))
+					}
+				}
+				if len(merged) != streamCount {
+					t.Errorf("without host %d of %d the snapshot has %d streams, expected %d", stalledHost, hostCount, len(merged), streamCount)
+				}
+			})
+		}
 	}
 }

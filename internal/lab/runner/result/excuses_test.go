@@ -36,3 +36,17 @@ func TestFaultTouchesOnlyWhatDependsOnItsNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestMergedSnapshotKeepsThePlacementWithSources(t *testing.T) {
+	beforeFault := Snapshot{"news": {Owner: "owner", Backup: "backup", Sources: map[string]string{"relay": "owner"}}}
+	afterFault := Snapshot{"news": {Owner: "owner", Backup: "backup"}}
+	for _, snapshots := range [][]Snapshot{{beforeFault, afterFault}, {afterFault, beforeFault}} {
+		merger := NewMerger(plantest.NewPlan(t))
+		for _, snapshot := range snapshots {
+			merger.addFault(Fault{Snapshot: snapshot})
+		}
+		if actual := merger.sum.Faults[0].Snapshot; !reflect.DeepEqual(actual, beforeFault) {
+			t.Errorf("merge of %v = %v, expected %v", snapshots, actual, beforeFault)
+		}
+	}
+}

@@ -113,7 +113,11 @@ func (m *Merger) addFault(fault Fault) {
 	}
 	known := &m.sum.Faults[index]
 	known.Nodes = slices.Concat(known.Nodes, fault.Nodes)
-	maps.Copy(known.Snapshot, fault.Snapshot)
+	for name, placement := range fault.Snapshot { // Two hosts report each stream. An answer from after the fault's start has no sources.
+		if other, isKnown := known.Snapshot[name]; !isKnown || len(placement.Sources) > len(other.Sources) {
+			known.Snapshot[name] = placement
+		}
+	}
 	known.Start, known.End = min(known.Start, fault.Start), max(known.End, fault.End)
 }
 
