@@ -18,6 +18,8 @@ func (v *Viewer) recordPlayerExchange(exchange *Exchange) {
 		if exchange.Kind == KindPlayerSegment {
 			state.addFailedFetch(Fetch{Stream: session.stream, Number: exchange.Number, StartedAt: exchange.SentAt, Status: exchange.Status})
 		} else {
+			// An entry has no position, so it is owed no segment of an ended broadcast. validateOfflineAnswers checks that end.
+			session.isAdmitted = session.isAdmitted && exchange.Kind != KindPlayerEntry
 			v.recordEnd(exchange)
 		}
 		return

@@ -196,7 +196,7 @@ func TestOverloadPromise(t *testing.T) {
 		{"admitted viewer redirected and refused", newWatchScript(5, first, newResponse(3, 307), newRefusal(4)), dropped},
 		{"admitted viewer closed", newWatchScript(5, first, newResponse(3, 0), newDelivery(4.2, 2)), dropped},
 		{"admitted viewer gets an error", newWatchScript(5, first, newResponse(3, 500)), dropped},
-		{"admitted viewer told offline", newWatchScript(5, first, newResponse(3, 404)), dropped},
+		{"admitted viewer told offline", newWatchScript(5, first, newResponse(3, 404)), map[Clause]int{ClauseDropped: 1, ClauseFalseEnd: 1}},
 		{"admitted viewer moved", newWatchScript(5, first, newResponse(3, 307), newDelivery(4.2, 2)), nil},
 		{"admitted viewer cancels its request", newWatchScript(3, first, newResponse(3, 0)), nil},
 		{"admitted viewer refused under a fault", withFault(3, 3, false, newWatchScript(5, first, newRefusal(4))), nil},

@@ -65,10 +65,11 @@ type segmentRecord struct {
 }
 
 type streamRecord struct {
-	segments      map[uint64]*segmentRecord
-	failedFetches []Fetch
-	waits         map[waitKey]Violation
-	skips         map[skipKey]finding
+	segments       map[uint64]*segmentRecord
+	failedFetches  []Fetch
+	offlineAnswers []offlineAnswer
+	waits          map[waitKey]Violation
+	skips          map[skipKey]finding
 }
 
 func (s *streamRecord) listNumbers() []uint64 { return slices.Sorted(maps.Keys(s.segments)) }

@@ -31,6 +31,8 @@ type summary struct {
 	StreamNames []string
 	RowCounts   []int
 	Columns     [len(summaryRow{})][]byte
+	// OfflineAnswers has streamRecord.offlineAnswers by stream name.
+	OfflineAnswers map[string][]offlineAnswer
 	// FailureTable is the encoded form of failures.
 	FailureTable table
 	failures     failures
@@ -68,7 +70,7 @@ func (row summaryRow) toRecord() (number uint64, record segmentRecord) {
 
 // buildSummary returns a summary that shares no mutable memory with s.
 func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
-	built := &summary{Aggregates: newAggregates()}
+	built := &summary{Aggregates: newAggregates(), OfflineAnswers: make(map[string][]offlineAnswer)}
 	built.Aggregates.mergeAggregates(s.aggregates)
 	var previous summaryRow
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
@@ -80,6 +82,9 @@ func (s *state) buildSummary(isLocal func(stream string) bool) *summary {
 		built.StreamNames = append(built.StreamNames, name)
 		built.RowCounts = append(built.RowCounts, len(stream.segments))
 		built.failures.addStream(stream)
+		if len(stream.offlineAnswers) > 0 {
+			built.OfflineAnswers[name] = slices.Clone(stream.offlineAnswers)
+		}
 		for _, number := range stream.listNumbers() {
 			row := newSummaryRow(number, stream.segments[number])
 			for column := range row {
@@ -124,6 +129,9 @@ func decodeSummary(reader io.Reader) (*summary, error) {
 func (s *state) mergeSummary(added *summary) error {
 	s.mergeAggregates(added.Aggregates)
 	s.mergeFailures(&added.failures)
+	for name, answers := range added.OfflineAnswers {
+		s.addOfflineAnswers(name, answers...)
+	}
 	var row summaryRow
 	for streamIndex, name := range added.StreamNames {
 		for range added.RowCounts[streamIndex] {

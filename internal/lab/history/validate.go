@@ -34,6 +34,7 @@ func (a *aggregates) validateStream(name string, stream *streamRecord, clockErro
 	validator.validateSaved()
 	validator.validateRetries()
 	validator.validateOrder()
+	validator.validateOfflineAnswers()
 	validator.validateParts()
 	validator.validateSkips()
 	validator.validateJoins()

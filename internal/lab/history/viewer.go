@@ -161,6 +161,7 @@ func (v *Viewer) applyExchange(exchange Exchange) {
 	if exchange.Status == http.StatusServiceUnavailable && !exchange.HasRetryHint {
 		v.recorder.state.reportViolation(v.newViolation(ClauseMissingRetryHint, 0, exchange.FinishedAt), "503 for a viewer has no Retry-After")
 	}
+	v.recordOfflineAnswer(&exchange)
 	session.followRendition(&exchange)
 	if exchange.Kind == KindLive && exchange.Stream == session.stream {
 		v.recordParts(&exchange)

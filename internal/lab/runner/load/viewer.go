@@ -164,7 +164,8 @@ func (s *viewerSession) watchStreams(ctx context.Context, leaveTimer *time.Timer
 			if w.clock.GetElapsed() >= w.scenario.Streams[s.stream].EndAt {
 				return
 			}
-			w.meter.recordError("watch a running broadcast", err)
+			// The first save may be late, or the cluster may have ended the broadcast. The history decides whether the answer is false.
+			w.meter.recordRetry("viewer", err)
 		default:
 			w.meter.recordError("watch", err)
 		}
