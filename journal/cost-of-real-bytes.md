@@ -37,6 +37,7 @@ Alternating runs. Each cell is without the limit, then with it.
 | 0 | 10 | 248; 238 | 328; 298 | 1,634; 1,634 | 433; 378 |
 | 1% | 7 | 319; 302 | 426; 390 | 1,424; 1,354 | 387; **405** |
 | 1% | 8 | 321; 308 | 443; **464** | 1,486; 1,361 | 391; **574** |
+| 1% | 11 | 322; 308 | 444; **453** | 1,398; 1,357 | 394; 392 |
 
 Two more pairs had up to 7% of late packets, because of other load: a p99 of 474; 300 and of 412; 393.
 
@@ -65,7 +66,7 @@ These figures omit other processes. nginx is Debian's 1.22.
 
 The last two plain runs shared their core with another process, so it was less often woken from idle.
 The target needs at most 2,500, which is **less than a server without any encryption or copy takes.** Of Bitlark's process, AES-GCM has 550 to 610, two copies 250 to 300, and sending in the kernel 190.
-The remaining 630 to 740 are the request, the replicas and the runtime, in which no function has 2% of the process's samples but the decryption of copies. Without them the ratio would be about 1.15.
+The remaining 630 to 740 are the request, the replicas and the runtime, in which no function has 1% of the process's samples. Without them the ratio would be about 1.15.
 
 ## Parts
 
