@@ -25,10 +25,19 @@ Cost: during a real pause, parts are up to 9 s late, as at 03ac1ae5, and a strea
 ## Several renditions
 
 At first they had no such queue, so that a pause of all video delayed no part by over 0.5 s. A delay of 3.5 s then listed 4.3, 0.0 and 1.7 s for three intervals of 2 s.
-No rule gives both, because the inputs are equal until the video arrives. Right durations take precedence, so they have the queue too, and list 2.0 s throughout.
+No rule gives both, because the inputs are equal until the video arrives.
 
-Cost: a pause of all video for 5 s delays a part by 4.54 s, as with one rendition. `TestRenditionsShareTheirCuts` now bounds that case by the pause, and the others by 0.5 s as before.
-A rendition without video does not wait, so its segment ends when the delayed keyframe arrives.
+The queue was then tried for them too, and undone after an independent, model-run test of renditions measured its cost:
+
+| | Without the queue | With it |
+|---|---|---|
+| Video durations after a delay of 3.5 s | 4.3, 0.0 and 1.7 s | 2.0 s each |
+| Longest time without audio in a pause of 5 s, for a viewer of video | 1.2 s | 5.2 s |
+| Stall of hls.js with parts after a delay of 3.5 s | 0 s | 2.8 s |
+| Playlist of an audio-only rendition, for 32 s with a delay of 8 s | 32.02 s | 38.02 s |
+
+So they queue audio only up to the pause threshold, which keeps parts short where an encoder drops video. `TestRenditionsShareTheirCuts` bounds the delay of a part by 0.5 s again.
+`TestDelayOfAllRenditionsKeepsSegmentDurations` is an expected failure.
 
 ## Open
 
@@ -37,4 +46,4 @@ No fix was tried: the latest IDR picture can be as old as the broadcast. `TestSt
 
 ## Tests
 
-`TestSingleDelayOfVideoKeepsSegmentDurations`, `TestDelayOfAllRenditionsKeepsSegmentDurations` and `TestLowFrameRateKeepsSegmentDurations`.
+`TestSingleDelayOfVideoKeepsSegmentDurations` and `TestLowFrameRateKeepsSegmentDurations`.

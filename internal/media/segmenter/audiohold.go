@@ -29,14 +29,19 @@ type videoPause struct {
 
 const unknownPauseEnd = time.Duration(math.MaxInt64)
 
-// writeAudio holds frame while the video may be delayed or dropped, for up to maxTrackSilence.
+// writeAudio holds frame while the video may be delayed or dropped, for up to maxTrackSilence. With several renditions the
+// hold ends at the pause threshold: their viewers keep the audio, and renditions without video cut at the same times.
 func (s *Segmenter) writeAudio(frame elementary.Frame) error {
 	p, hold, duration := s.period, &s.hold, getAudioDuration(frame)
 	if p != nil && p.main == kindVideo && p.hasStarted && !p.isLedByAudio() {
 		silence, heldCount := p.silences[kindVideo]+hold.duration+duration, len(hold.queue.frames)
 		isEarly := heldCount == hold.earlyCount && silence <= p.getPauseThreshold()
 		mayEndPart := p.clocks[kindVideo].dts+silence-p.partStart > s.options.PartDuration/2 && !p.isAudioChange(frame)
-		if (!isEarly || heldCount > 0 || mayEndPart) && silence <= maxTrackSilence && !hold.queue.isFull(s.options) {
+		if s.options.isAligned && !isEarly {
+			if err := s.releaseAudio(heldCount, unknownPauseEnd); err != nil {
+				return err
+			}
+		} else if (!isEarly || heldCount > 0 || mayEndPart) && silence <= maxTrackSilence && !hold.queue.isFull(s.options) {
 			if isEarly {
 				hold.earlyCount++
 			} else if heldCount == hold.earlyCount {

@@ -30,7 +30,7 @@
 //   - Audio that changes its format alone, or starts late in MP4, starts a period. Unless a keyframe follows within 450
 //     ms, that period starts without one, and browsers may skip its first segment.
 //   - Audio that stops for 10 s is removed at the next keyframe.
-//   - Audio that is over 1 s ahead of all video waits up to 10 s for the next picture, which shows whether the video is delayed or pauses.
+//   - With one rendition, audio that is over 1 s ahead waits up to 10 s for the next picture, which shows whether the video is delayed or pauses.
 //   - Where an encoder drops pictures, the audio ends the parts, so that they keep their duration.
 //   - While video pauses, the audio ends the parts and counts in the duration. After 10 s, the last keyframe is repeated until the next one.
 //   - After 30 s or the size limit without a keyframe, a segment starts without one.

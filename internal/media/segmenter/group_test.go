@@ -138,9 +138,8 @@ func TestRenditionsShareTheirCuts(t *testing.T) {
 					t.Errorf("rendition %d has %d frames, expected %d", index, frameCounts[index], expected)
 				}
 			}
-			// Only the end of its own pause shows that the video of a rendition is not merely delayed.
-			if expected := max(maxHoldDuration+second/10, test.tracks[0].resumeAt-test.tracks[0].stopAt); maxDelay > expected {
-				t.Errorf("a part of the first rendition is delayed by %v, expected at most %v", maxDelay, expected)
+			if maxDelay > maxHoldDuration+second/10 {
+				t.Errorf("a part of the first rendition is delayed by %v, expected at most %v", maxDelay, maxHoldDuration)
 			}
 		})
 	}

@@ -261,6 +261,8 @@ func (p *period) cutAtAudio(frame elementary.Frame, size int) error {
 	duration := p.clocks[kindAudio].duration
 	if p.pause.isAtLastAudio {
 		duration = max(duration, p.pause.end-end)
+	} else if p.options.isAligned && p.isLedByAudio() && (p.pause.end == 0 || p.pause.end == unknownPauseEnd) {
+		duration *= 2 // The next picture is unknown, and may end the part up to one audio frame later.
 	}
 	return p.cutPart(end, duration, frame.SegmentIndex, isLast, false)
 }
