@@ -19,3 +19,10 @@ The markers in the recordings that the index names count too.
 That includes the marker of numbers without content in the rendition, once they have left the window.
 
 **Tests.** `TestRecorderFailsIfSegmentsMayHaveExpiredBeforeItsRestart` and `TestRecorderOfANewArchiveFailsOnlyIfSegmentsMayHaveExpired`.
+
+## An archive without entries
+
+A later independent, model-run test killed a recorder that waited for its first broadcast, and restarted it after the window. It exited with 0 with 0 of 5 segments, because it had written no file, and so took the archive for new.
+
+A waiting recorder now writes an index without recordings, with the time of its latest proof that nothing is missing, once a minute. Without that time, each restart before a first broadcast would fail.
+A clock that differs between two recorders moves the limit of 285 s by that difference. Test: `TestRestartedRecorderOfAnArchiveWithoutEntriesFailsOnlyIfSegmentsMayHaveExpired`.

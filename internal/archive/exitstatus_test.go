@@ -50,3 +50,25 @@ func TestRecorderOfANewArchiveFailsOnlyIfSegmentsMayHaveExpired(t *testing.T) {
 		f.runRecorder(time.Hour, "may lack its last segments")
 	})
 }
+
+func TestRestartedRecorderOfAnArchiveWithoutEntriesFailsOnlyIfSegmentsMayHaveExpired(t *testing.T) {
+	runWithFixture(t, "expired broadcast", func(f *fixture) {
+		f.scheduleBroadcast(time.Minute, 0, 1, 10, media.ContentTypeMPEGTS)
+		f.runRecorder(9*time.Second, "")
+		time.Sleep(10 * time.Minute)
+		f.runRecorder(time.Minute, "may lack its last segments")
+	})
+	runWithFixture(t, "expired start", func(f *fixture) {
+		f.scheduleBroadcast(time.Minute, 0, 1, 400, media.ContentTypeMPEGTS)
+		f.runRecorder(9*time.Second, "")
+		time.Sleep(372 * time.Second)
+		f.runRecorder(time.Hour, "segments 1-")
+	})
+	runWithFixture(t, "restart within the window", func(f *fixture) {
+		f.scheduleBroadcast(21*time.Minute, 0, 101, 110, media.ContentTypeMPEGTS)
+		f.runRecorder(20*time.Minute, "")
+		time.Sleep(2 * time.Minute)
+		f.runRecorder(time.Hour, "")
+		f.checkArchive("101-110")
+	})
+}

@@ -22,6 +22,8 @@ const (
 	// earlierPrefix starts a comment of the index.
 	earlierPrefix   = "#BITLARK-EARLIER:"
 	bandwidthPrefix = "#EXT-X-STREAM-INF:BANDWIDTH="
+	// idlePrefix starts the only comment of an index without recordings, whose value is archiveIndex.idleAt.
+	idlePrefix = "#BITLARK-IDLE-AT:"
 )
 
 // archiveIndex has the recordings that index.m3u8 names. After an error it may differ from the store, and must be read again.
@@ -35,6 +37,8 @@ type archiveIndex struct {
 	isModified bool
 	// peakBitrateBps covers the stored index, and the segments that were added to the newest recording since.
 	peakBitrateBps int64
+	// idleAt is the tailEvidence.idleAt of a stored index without recordings, or zero.
+	idleAt time.Time
 }
 
 func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, error) {
@@ -47,6 +51,12 @@ func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, er
 	}
 	x.version = version
 	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	if value, isEmpty := strings.CutPrefix(lines[len(lines)-1], idlePrefix); isEmpty {
+		if x.idleAt, err = time.Parse(time.RFC3339, value); err != nil {
+			return nil, fmt.Errorf("delete %s to start a new recording, because its time is malformed: %w", indexPath, err)
+		}
+		return x, nil
+	}
 	for lineIndex, line := range lines {
 		name, isEarlier := strings.CutPrefix(line, earlierPrefix)
 		if value, found := strings.CutPrefix(line, bandwidthPrefix); found {
@@ -199,5 +209,13 @@ func (x *archiveIndex) commitChanges(ctx context.Context) (err error) {
 		x.isModified = false
 		x.version, err = x.store.WriteFile(ctx, path.Join(x.root, playlistName), vod.ContentType, content, x.version)
 	}
+	return err
+}
+
+// writeEmptyIndex stores idleAt in an index without recordings.
+func (x *archiveIndex) writeEmptyIndex(ctx context.Context, idleAt time.Time) (err error) {
+	content := fmt.Appendf(nil, "#EXTM3U\n%s%s\n", idlePrefix, idleAt.UTC().Format(time.RFC3339))
+	x.idleAt = idleAt
+	x.version, err = x.store.WriteFile(ctx, path.Join(x.root, playlistName), vod.ContentType, content, x.version)
 	return err
 }

@@ -20,6 +20,8 @@ const (
 	pollInterval = 2 * time.Second
 	// stopTimeout bounds the work after the end of the context of RecordStream.
 	stopTimeout = 10 * time.Second
+	// idleWriteInterval separates the writes of an index without recordings.
+	idleWriteInterval = time.Minute
 	// maxReportedGapCount bounds the gaps that an error names.
 	maxReportedGapCount = 10
 )
@@ -67,7 +69,10 @@ func (r *Recorder) RecordStream(ctx context.Context) error {
 	}
 	r.addStoredGaps()
 	if len(r.index.recordings) == 0 {
-		r.tail.idleAt = time.Now() // A new archive needs nothing that has expired by now.
+		r.tail.idleAt = r.index.idleAt
+		if r.tail.idleAt.IsZero() {
+			r.tail.idleAt = time.Now() // A new archive needs nothing that has expired by now.
+		}
 	}
 	r.Logger.Info("recording", "playlist", path.Join(r.Root, playlistName), "after_segment", getNumber(r.index.getLastEntry()))
 	workContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -75,6 +80,7 @@ func (r *Recorder) RecordStream(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
 	for wasFailing := false; ctx.Err() == nil; timing.SleepFor(ctx, pollInterval) {
 		_, err := r.pollWindow(workContext)
+		err = errors.Join(err, r.storeIdleTime(workContext))
 		if err != nil && !wasFailing {
 			r.Logger.Error("the recording is interrupted; it loses segments if this lasts 4 minutes", "error", err)
 		} else if err == nil && wasFailing {
@@ -128,6 +134,22 @@ func (r *Recorder) pollWindow(ctx context.Context) (client.WindowListing, error)
 		r.tail.addListing(listing, startedAt)
 	}
 	return listing, fetchErr
+}
+
+// storeIdleTime lets a later process tell an archive without entries from a new one.
+func (r *Recorder) storeIdleTime(ctx context.Context) error {
+	if r.index == nil || len(r.index.recordings) > 0 || r.tail.idleAt.Sub(r.index.idleAt) < idleWriteInterval {
+		return nil
+	}
+	r.index = nil // Another recorder may have written it, and a store may ignore conditions.
+	if err := r.readArchive(ctx); err != nil || len(r.index.recordings) > 0 {
+		return err
+	}
+	err := r.index.writeEmptyIndex(ctx, r.tail.idleAt)
+	if err != nil {
+		r.index = nil
+	}
+	return err
 }
 
 // addStoredGaps adds the markers of earlier processes, which may have crashed without reporting them.
