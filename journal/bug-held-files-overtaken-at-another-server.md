@@ -24,6 +24,7 @@ Keeping a stream at each server that answers 503 was rejected, by reasoning: a s
 Such an ffmpeg sends its next files without reading a response, so during an outage they wait in the socket. A node that stopped its services answered the running request with `Connection: close`, and dropped the rest. The stream saved 2 of 25 files.
 
 net/http disables keep-alive only for a whole server. So a connection that begins with an upload directly from ffmpeg now has a second one. During a stop it closes a connection after 200 ms without a request.
+At first only `User-Agent` identified ffmpeg, so one with `-http_user_agent` saved 1 of 15 files in an independent, model-run test. Its `Icy-MetaData` header now does too.
 Test: `TestNodeThatRunsAgainAnswersPipelinedUploads`. The choice needs the request's first bytes, so it works only where the poller does, on Linux.
 
 ## Small held requests filled a stream's 64 MiB

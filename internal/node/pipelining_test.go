@@ -10,6 +10,12 @@ import (
 
 func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
 	t.Parallel()
+	checkPipelinedUploads(t, "User-Agent: Lavf")
+	checkPipelinedUploads(t, "User-Agent: studio\r\nIcy-MetaData: 1")
+}
+
+func checkPipelinedUploads(t *testing.T, headers string) {
+	t.Helper()
 	frontend := NewFrontend()
 	first := startTestRun(t, frontend, "first")
 	connection, err := net.Dial("tcp", first.address)
@@ -17,7 +23,7 @@ func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	const requestStart = "PUT / HTTP/1.1\r\nHost: node\r\nUser-Agent: Lavf\r\nContent-Length: 2\r\n"
+	requestStart := "PUT / HTTP/1.1\r\nHost: node\r\n" + headers + "\r\nContent-Length: 2\r\n"
 	fmt.Fprint(connection, requestStart+"\r\na")
 	<-first.hasRequest
 	first.stopServices()

@@ -93,7 +93,8 @@ func (s *Service) holdRequest(response *detachableResponse, cause string) {
 // mustAnswerEarly reports whether f may be a variant's first file, and ffmpeg withholds its playlist until the response, as it
 // does with -http_persistent. The other variants then follow only after that response too.
 func (r *run) mustAnswerEarly(request *http.Request, f *file) (mustAnswer bool) {
-	if !strings.HasPrefix(request.UserAgent(), "Lavf") || strings.HasPrefix(f.pattern, "index%d") || (!f.isFirst && f.index%10 != 0) {
+	isFromFFmpeg := strings.HasPrefix(request.UserAgent(), "Lavf") || request.Header.Get("Icy-Metadata") != "" // See -http_user_agent.
+	if !isFromFFmpeg || strings.HasPrefix(f.pattern, "index%d") || (!f.isFirst && f.index%10 != 0) {
 		return false
 	}
 	r.readState(func() { mustAnswer = len(r.lastSaved) == 0 && r.record.Variant.FilePattern == "" })

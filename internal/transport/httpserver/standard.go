@@ -93,7 +93,9 @@ func newStandardServer(s *server, address net.Addr, adoptedCount prometheus.Coun
 func mayPipelineUploads(input []byte) bool {
 	header, _, _ := bytes.Cut(input, []byte("\r\n\r\n"))
 	isUpload := bytes.HasPrefix(header, []byte("PUT ")) || bytes.HasPrefix(header, []byte("POST "))
-	return isUpload && bytes.Contains(header, []byte("\nUser-Agent: Lavf")) && !bytes.Contains(bytes.ToLower(header), []byte("\nx-forwarded-for:"))
+	// -http_user_agent replaces only the first of these headers.
+	isFromFFmpeg := bytes.Contains(header, []byte("\nUser-Agent: Lavf")) || bytes.Contains(header, []byte("\nIcy-MetaData:"))
+	return isUpload && isFromFFmpeg && !bytes.Contains(bytes.ToLower(header), []byte("\nx-forwarded-for:"))
 }
 
 // measureHeader returns the size of the request line and the headers, with one space after each colon.
