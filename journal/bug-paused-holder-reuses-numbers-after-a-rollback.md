@@ -20,7 +20,8 @@ etcd is copied while the owner is paused. The backup takes over and saves number
 **Tests.** `TestPausedHolderReusesNoNumberOfAnEpochThatARollbackHasLost` fails without either rule. `TestSwapThatReplacesAPartnerConflictsAfterAColdStart`.
 `TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum` now has a minimum from before the holders' last confirmation, instead of a constant.
 
-**Cost.** Numbers jump, with a marker, if a holder fails during an etcd outage that ends with a cold start, or around an election of an external etcd. Its survivor cannot tell that from the run above.
+**Cost.** Numbers jump, with a marker, if a holder fails during an etcd outage that ends with a cold start. Its survivor cannot tell that from the run above.
+The first rule [has since been narrowed](bug-crash-with-an-etcd-member-abandons-a-segment.md), because it also applied to an ordinary crash.
 With an external etcd, such a failover takes one more round trip. After a pause, the first save waits for one ping.
 
 **Remainders,** by reasoning. Each needs an undetected rollback, and the loss of every node that has seen the later epoch.

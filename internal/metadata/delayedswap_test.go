@@ -202,3 +202,29 @@ func TestSwapThatReplacesAPartnerConflictsAfterAColdStart(t *testing.T) {
 	}
 	swapWithOptions(t, client, current, options)
 }
+
+func TestRecordShowsWhetherAConnectionHasOutlastedTheColdStart(t *testing.T) {
+	t.Parallel()
+	etcd := startExternalEtcd(t)
+	client := etcd.StartClient(t, newMember("a"))
+	getRecord(t, client, "s")
+	readState := func(after time.Time) metadata.StoreState {
+		time.Sleep(leaseResolution)
+		_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID) // As an election does.
+		requireSuccess(t, err)
+		current, _, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"}, metadata.SwapOptions{ReplacesPartner: true})
+		if requireSuccess(t, err); current.Store.ColdStartMinimum < uint64(after.UnixMicro()) {
+			t.Fatalf("ColdStartMinimum = %d, expected a time after %v", current.Store.ColdStartMinimum, after)
+		}
+		return current.Store
+	}
+	electedAt := time.Now()
+	if since := readState(electedAt).ConnectedSince; since.IsZero() || since.After(electedAt) {
+		t.Errorf("ConnectedSince = %v, expected a time before the election at %v", since, electedAt)
+	}
+	stoppedAt := time.Now()
+	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
+	if since := readState(stoppedAt).ConnectedSince; since.Before(stoppedAt) {
+		t.Errorf("ConnectedSince = %v, expected a time after the restart at %v", since, stoppedAt)
+	}
+}

@@ -86,6 +86,9 @@ type StreamRecord struct {
 type StoreState struct {
 	// ColdStartMinimum is above every number that was assigned before etcd's last cold start, or 0 if it has had none.
 	ColdStartMinimum uint64
+	// ConnectedSince is the start of a connection of this process to an etcd member that has outlasted that cold start, if it is
+	// earlier. It is zero if unknown. See store.History.
+	ConnectedSince time.Time
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool
 }

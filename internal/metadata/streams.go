@@ -244,7 +244,7 @@ func (c *StreamStore) decodeStreamReads(stream string, responses []*etcdserverpb
 			break
 		}
 	}
-	record.Store.ColdStartMinimum = known.ColdStartMinimum
+	record.Store.ColdStartMinimum, record.Store.ConnectedSince = known.ColdStartMinimum, known.ConnectedSince
 	return record, err
 }
 

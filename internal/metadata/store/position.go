@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -51,6 +52,9 @@ type History struct {
 	Fence Fence
 	// ColdStartMinimum is the value of ColdStartKey in a recent transaction.
 	ColdStartMinimum uint64
+	// ConnectedSince is the first answer of the oldest connection that has returned ColdStartMinimum, or zero without a minimum.
+	// Unless it leads to a proxy, its member has run from then until after the raise, so etcd has not lost data in between.
+	ConnectedSince time.Time
 	// IsAdopted is true if the process has started without a position, and taken etcd's.
 	IsAdopted bool
 	// IsDisproved is true if an etcd that had the adopted position was fenced. That position is then no evidence.

@@ -121,7 +121,11 @@ func (c *Conn) CommitIfContinued(
 	if err != nil {
 		return TransactionResult{}, err
 	}
-	c.UpdateHistory(func(known *History) { known.ColdStartMinimum = coldStartMinimum })
+	c.UpdateHistory(func(known *History) {
+		if known.ColdStartMinimum != coldStartMinimum || response.answeringSince.Before(known.ConnectedSince) {
+			known.ColdStartMinimum, known.ConnectedSince = coldStartMinimum, response.answeringSince
+		}
+	})
 	result := TransactionResult{Responses: response.Responses, Revision: revision, IsRepeated: attemptCount.Load() > 1}
 	if trustedAt := response.answeringSince.Add(FencingDelay); startedAt.Before(trustedAt) {
 		result.recheckAt = trustedAt

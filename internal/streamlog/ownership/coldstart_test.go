@@ -1,9 +1,14 @@
 package ownership_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/streamlog/ownership"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestOnlyAnEpochWithoutASealStartsAboveTheColdStartMinimum(t *testing.T) {
@@ -56,4 +61,77 @@ func TestPausedHolderReusesNoNumberOfAnEpochThatARollbackHasLost(t *testing.T) {
 			t.Errorf("holder %d saved number %d (%v) after the lost number %d, expected a higher one", holderIndex, actual.Number, actual.Problem, lost.Number)
 		}
 	}
+}
+
+// holderFailure is the crash of a holder, which a raise of the cold-start minimum follows at once.
+type holderFailure struct {
+	holderIndex    int
+	hasOpenSegment bool
+	// keepsConnection and isPaused describe the other holder.
+	keepsConnection, isPaused bool
+}
+
+// newPartRequest returns a part of the upload with index 1.
+func newPartRequest(partIndex int) ownership.Request {
+	request := newRequest("a", 1)
+	request.Part, request.Duration = &ownership.PartUpload{Index: partIndex}, partDuration
+	request.Body = fmt.Appendf(nil, "a/1:%d.0;", partIndex)
+	request.Digest = sha256.Sum256(request.Body)
+	return request
+}
+
+// saveAcrossFailure returns the number of the upload after failure, which is 2 without a jump.
+func saveAcrossFailure(t *testing.T, failure holderFailure) uint64 {
+	t.Helper()
+	sim := startIdleBroadcast(t)
+	request, holders := newRequest("a", 1), sim.listHolders()
+	if failure.hasOpenSegment {
+		sim.waitForOutcome(holders[0].submitRequest(newPartRequest(0)))
+		request = newPartRequest(1)
+	}
+	if failure.keepsConnection {
+		sim.record.Store.ConnectedSince = sim.now
+	}
+	sim.runFor(2 * time.Second)
+	holders[failure.holderIndex].crashProcess(time.Hour)
+	if failure.isPaused {
+		holders[1-failure.holderIndex].pausedUntil = sim.now.Add(2 * time.Second)
+	}
+	sim.record.Store.ColdStartMinimum = uint64(sim.now.UnixMicro()) + 1
+	sim.runFor(8 * time.Second)
+	outcome := sim.waitForOutcome(sim.listHolders()[0].submitRequest(request))
+	sim.requireNoViolation(t)
+	return outcome.Number
+}
+
+func TestCrashOfAHolderWithAnEtcdMemberCausesNoJump(t *testing.T) {
+	for _, failure := range []holderFailure{
+		{keepsConnection: true},
+		{hasOpenSegment: true},
+		{hasOpenSegment: true, keepsConnection: true},
+		{hasOpenSegment: true, keepsConnection: true, isPaused: true},
+	} {
+		for failure.holderIndex = range 2 {
+			if number := saveAcrossFailure(t, failure); number != 2 {
+				t.Errorf("number after %+v = %d, expected 2", failure, number)
+			}
+		}
+	}
+}
+
+func TestHolderThatMayHaveMissedARollbackJumpsBetweenSegments(t *testing.T) {
+	for _, failure := range []holderFailure{{}, {keepsConnection: true, isPaused: true}} {
+		if number := saveAcrossFailure(t, failure); number <= 2 {
+			t.Errorf("number after %+v = %d, expected a jump", failure, number)
+		}
+	}
+}
+
+func TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart(t *testing.T) {
+	number := saveAcrossFailure(t, holderFailure{hasOpenSegment: true, isPaused: true})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if number != 2 {
+			t.Errorf("number = %d, expected 2", number)
+		}
+	})
 }

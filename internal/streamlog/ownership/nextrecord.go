@@ -53,7 +53,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	next.Epoch = max(next.Epoch, minNumber+1)
 	continueAbove(&next, minNumber)
 	// After a cold start of the metadata store, the record may be an old copy. Only both holders together exclude that.
-	if co.isUnsealed() || (co.replacesPartner(next) && co.isPartnerSilentSinceColdStart()) {
+	if co.isUnsealed() || (co.replacesPartner(next) && co.suspectsLostEpoch(next)) {
 		continueAbove(&next, previous.Store.ColdStartMinimum)
 	}
 
@@ -108,12 +108,31 @@ func (co *coordinator) replacesPartner(next metadata.StreamRecord) bool {
 	return s.role != roleNone && next.Owner != s.getPartner() && next.Backup != s.getPartner()
 }
 
-// isPartnerSilentSinceColdStart reports whether the partner may have started a later epoch that the metadata store has lost.
+// suspectsLostEpoch reports whether the partner may have started a later epoch that the metadata store has lost, so that next must jump.
 // The cold-start minimum is the wall time of that start in microseconds. The epoch names this process, so it is younger.
-func (co *coordinator) isPartnerSilentSinceColdStart() bool {
+//
+// The crash of a host with both the partner and an etcd member also raises that minimum, and must abandon no open segment.
+// See journal/bug-crash-with-an-etcd-member-abandons-a-segment.md.
+func (co *coordinator) suspectsLostEpoch(next metadata.StreamRecord) bool {
 	s := co.stream
-	confirmedAt := s.node.getWallTime(timing.GetLater(s.detector.confirmedAt, s.node.startedAt))
-	return s.record.Store.ColdStartMinimum > uint64(max(confirmedAt.UnixMicro(), 0))
+	confirmedAt, state := timing.GetLater(s.detector.confirmedAt, s.node.startedAt), s.record.Store
+	if state.ColdStartMinimum <= uint64(max(s.node.getWallTime(confirmedAt).UnixMicro(), 0)) {
+		return false
+	}
+	wasPaused := confirmedAt.Before(s.node.pauseEndedAt)
+	// A connection that has outlasted the raise excludes a rollback, unless it leads to a proxy.
+	hasReconnected := state.ConnectedSince.IsZero() || state.ConnectedSince.After(confirmedAt)
+	if continuesOpenSegment(next) {
+		return wasPaused && hasReconnected
+	}
+	return wasPaused || hasReconnected
+}
+
+// continuesOpenSegment reports whether a jump of record would abandon a number that has saved parts or renditions.
+func continuesOpenSegment(record metadata.StreamRecord) bool {
+	tail := record.Tail
+	return (tail.Open != nil || (tail.Multiplex != nil && len(tail.Multiplex.Pending) > 0)) &&
+		tail.BroadcastID == record.BroadcastID && record.GetFirstPosition() == tail.GetPosition()+1
 }
 
 // buildSwapOptions returns the conditions for the swap of the result of buildRecord.

@@ -1,0 +1,32 @@
+# The crash of a host with an etcd member and a server abandoned a segment
+
+**Found by** an independent, model-run test of failovers. The leader of an external etcd and one server were killed together. All 18 streams of that server jumped, and 6 of 9 RTMP streams had 15 of 16 segments.
+
+**Cause.** The [fix for a paused holder](bug-paused-holder-reuses-numbers-after-a-rollback.md) made a takeover jump whenever the cold-start minimum had risen since the partner's last answer.
+Each election of an external etcd raises that minimum, and a jump abandons the open segment.
+
+**Fix.** The survivor now uses two observations since the partner's last answer: whether it was paused, and whether the new minimum came only over newer connections.
+An older connection shows a member that has kept running, unless it leads to a proxy.
+
+| Paused | Reconnected | Between segments | With an open segment |
+|---|---|---|---|
+| No | No | Continues | Continues |
+| Yes | No | Jumps | Continues |
+| No | Yes | Jumps | Continues |
+| Yes | Yes | Jumps | Jumps, and abandons it |
+
+| Option | Why not |
+|---|---|
+| Raise no minimum at an election | A node that starts later has no evidence of a running member |
+| Close the open segment at the jump | The lost epoch may have closed it with more parts, so a number would have two contents |
+| Finish the open segment, and jump after it | Not tried. It would end the remainders below, but needs a deferred minimum in the record, and renditions that close their numbers at different times |
+
+**Remainders,** by reasoning.
+
+- A partition looks like the crash of the other side. So a holder that is partitioned across an undetected rollback can reuse numbers if it has an open segment, or keeps its connection to a proxy. So can a paused one with both. The last release did so in all cases.
+- The last row loses the open segment also without a rollback. `TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart` is an expected failure.
+- A survivor whose only endpoint led to the crashed member jumps between segments, which loses nothing.
+
+**Tests.** `TestCrashOfAHolderWithAnEtcdMemberCausesNoJump`, `TestHolderThatMayHaveMissedARollbackJumpsBetweenSegments` and `TestRecordShowsWhetherAConnectionHasOutlastedTheColdStart`.
+
+**Cost.** No further request.
