@@ -21,9 +21,12 @@ An older connection shows a member that has kept running, unless it leads to a p
 | Close the open segment at the jump | The lost epoch may have closed it with more parts, so a number would have two contents |
 | Finish the open segment, and jump after it | Not tried. It would end the remainders below, but needs a deferred minimum in the record, and renditions that close their numbers at different times |
 
-**Remainders,** by reasoning.
+**Result.** In one run of the crash, all 8 streams had 16 of 16 segments, and none jumped. The paused owner of the earlier entry still jumped.
+
+**Remainders.**
 
 - A partition looks like the crash of the other side. So a holder that is partitioned across an undetected rollback can reuse numbers if it has an open segment, or keeps its connection to a proxy. So can a paused one with both. The last release did so in all cases.
+  `TestPartitionedHolderOfAnOpenSegmentReusesNoNumberAfterARollback` is an expected failure.
 - The last row loses the open segment also without a rollback. `TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart` is an expected failure.
 - A survivor whose only endpoint led to the crashed member jumps between segments, which loses nothing.
 

@@ -135,3 +135,41 @@ func TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart(t *testing.T) {
 		}
 	})
 }
+
+// To the owner, this equals the crash of its backup with the metadata store.
+func TestPartitionedHolderOfAnOpenSegmentReusesNoNumberAfterARollback(t *testing.T) {
+	sim := startIdleBroadcast(t)
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(newPartRequest(0)))
+	sim.runFor(2 * time.Second)
+	holders, copied := sim.listHolders(), sim.storeState
+	isolated := []*server{holders[0], sim.listOtherServers(holders...)[0]}
+	others := sim.listOtherServers(isolated...)
+	sim.cutLinks(isolated, others, sim.now.Add(time.Hour))
+	for _, s := range isolated {
+		s.metadataCutUntil = sim.now.Add(12 * time.Second)
+	}
+	sim.runFor(6 * time.Second)
+	lastPart := newPartRequest(1)
+	lastPart.Part.IsLast = true
+	sim.waitForOutcome(sim.listHolders()[0].submitRequest(lastPart))
+	nextPart := newPartRequest(0)
+	nextPart.Index, nextPart.Body = 2, []byte("a/2:0.0;")
+	nextPart.Digest = sha256.Sum256(nextPart.Body)
+	lost := sim.waitForOutcome(sim.listHolders()[0].submitRequest(nextPart))
+	sim.requireNoViolation(t)
+	for _, s := range others {
+		s.crashProcess(time.Hour)
+	}
+	sim.storeState, sim.exposures, sim.partHistory = copied, nil, newPartHistory()
+	sim.record.Store.ColdStartMinimum = uint64(sim.now.UnixMicro())
+	sim.runUntil(time.Minute, func() bool { return sim.record.Epoch > copied.record.Epoch })
+	sim.requireNoViolation(t)
+	if lost.Number != 3 || sim.record.Epoch == copied.record.Epoch {
+		t.Fatalf("lost number = %d in epoch %d, expected 3 and a takeover", lost.Number, sim.record.Epoch)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.record.FirstNumber <= lost.Number {
+			t.Errorf("FirstNumber = %d, expected one above the lost number %d", sim.record.FirstNumber, lost.Number)
+		}
+	})
+}
