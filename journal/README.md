@@ -27,7 +27,13 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [congestion-control](congestion-control.md): Congestion control
 - [core-review](core-review.md): The core beside etcd's raft and mediamtx
 - [corrected-promises](corrected-promises.md): Checking the corrected promises
+- [cost-of-a-delivery](cost-of-a-delivery.md): The cost of a delivery, second attempt
+- [cost-of-a-save](cost-of-a-save.md): The cost of a save
+- [cost-of-real-bytes](cost-of-real-bytes.md): Joins and CPU time with real bytes on real TCP
+- [cost-of-replicas](cost-of-replicas.md): The cost of a replica
+- [cost-of-the-fleet](cost-of-the-fleet.md): What the size of the fleet costs a server
 - [cost-of-the-overload-fixes](cost-of-the-overload-fixes.md): What the fixes after 0.7.0 cost in a raid
+- [cost-of-the-runtime](cost-of-the-runtime.md): The cost of Go's runtime and of the lab
 - [cpu-admission](cpu-admission.md): CPU admission without memory
 - [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage
 - [cpu-queue](cpu-queue.md): One CPU queue, and the limit of a shortage
@@ -55,6 +61,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
 - [first-copy](first-copy.md): The first copy into a region
+- [full-size-time-table](full-size-time-table.md): The time table at full size
 - [handshake-admission](handshake-admission.md): Handshake admission
 - [history-summaries](history-summaries.md): Checking the promises without storing the history
 - [hls-playback](hls-playback.md): HLS for unmodified players
@@ -208,6 +215,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-competitor-at-failover](bug-competitor-at-failover.md): A competitor replaced a broadcast when the owner paused
 - [bug-copies-outside-restored-record](bug-copies-outside-restored-record.md): Copies from before a restore were not repaired once their record was usable
 - [bug-cpu-shortage](bug-cpu-shortage.md): A server that lacks CPU time delivers late
+- [bug-crash-with-an-etcd-member-abandons-a-segment](bug-crash-with-an-etcd-member-abandons-a-segment.md): The crash of a host with an etcd member and a server abandoned a segment
 - [bug-current-key-refused-after-restore](bug-current-key-refused-after-restore.md): The current key got 401 while a restore awaited servers
 - [bug-cut-off-servers-serve-takedown](bug-cut-off-servers-serve-takedown.md): Servers that were cut off together kept serving a stream after its takedown
 - [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
@@ -220,6 +228,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-drain-leaves-only-copy](bug-drain-leaves-only-copy.md): A drain reported success while the server had the only copy
 - [bug-drain-waits-for-a-removed-holder](bug-drain-waits-for-a-removed-holder.md): A drain waited for a holder that a restore had removed
 - [bug-drain-waits-for-taken-down-segments](bug-drain-waits-for-taken-down-segments.md): Taken-down segments blocked a drain while a restore awaited any server
+- [bug-dropped-video-raises-part-target](bug-dropped-video-raises-part-target.md): Dropped video raised `PART-TARGET`
 - [bug-duplicates-without-a-voter](bug-duplicates-without-a-voter.md): Duplicates of both holders gave two owners while the third server was down
 - [bug-election-extends-restore-wait](bug-election-extends-restore-wait.md): Each election in etcd restarted the wait after a restore
 - [bug-ended-broadcast-revived](bug-ended-broadcast-revived.md): An ended broadcast was live again
@@ -267,6 +276,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
 - [bug-foreign-input](bug-foreign-input.md): `bitlark publish` exited 0 after input that is not MPEG-TS
 - [bug-former-holders-forgotten](bug-former-holders-forgotten.md): Intact copies were forgotten after eight changes of holder
+- [bug-former-source-sends-expired-copies](bug-former-source-sends-expired-copies.md): A former source sent its whole queue
 - [bug-full-backup-never-expires](bug-full-backup-never-expires.md): A full backup never expired its window
 - [bug-full-external-etcd-and-plain-log-lines](bug-full-external-etcd-and-plain-log-lines.md): A full external etcd raised no alert, and some log lines were not JSON
 - [bug-full-region-holds-another](bug-full-region-holds-another.md): One full server stopped the joins of an idle region
@@ -275,6 +285,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-health-omits-silent-nodes](bug-health-omits-silent-nodes.md): A stream's health omitted silent nodes without saying so
 - [bug-hedge-delay-exceeds-request](bug-hedge-delay-exceeds-request.md): A publisher never left a silent owner after a late refusal
 - [bug-held-files-lost-within-the-hold-time](bug-held-files-lost-within-the-hold-time.md): Held ffmpeg files were lost within the 2 minutes of an etcd outage
+- [bug-held-files-overtaken-at-another-server](bug-held-files-overtaken-at-another-server.md): Files at another server overtook the held files of a run
 - [bug-hls-hides-loss-of-one-rendition](bug-hls-hides-loss-of-one-rendition.md): HLS had no marker for the loss of one rendition
 - [bug-hls-playlist-continuity](bug-hls-playlist-continuity.md): HLS playlists skipped saved segments, moved back or shrank
 - [bug-hls-redirect-cycles](bug-hls-redirect-cycles.md): HLS players were redirected in cycles
@@ -294,6 +305,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-key-not-cached](bug-key-not-cached.md): Running broadcasts stopped for lack of a cached key
 - [bug-key-write-back-delays-broadcasts](bug-key-write-back-delays-broadcasts.md): Running broadcasts waited for a check of every retained key after a restore
 - [bug-keys-wrong-after-late-start](bug-keys-wrong-after-late-start.md): Keys were wrong at first if servers started over 315 s after a restore
+- [bug-lab-misjudged-offline-answers](bug-lab-misjudged-offline-answers.md): The lab counted true 404s as errors, and false ones as no violation
 - [bug-lag-ignores-hls-and-parts](bug-lag-ignores-hls-and-parts.md): The lag metric ignored HLS players and viewers of parts
 - [bug-late-call-makes-stream-public](bug-late-call-makes-stream-public.md): A late call made a private stream public
 - [bug-late-fence](bug-late-fence.md): Nodes with empty disks trusted a wiped etcd, and reused number 1
@@ -305,6 +317,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
 - [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
 - [bug-lost-http2-connection](bug-lost-http2-connection.md): Retries kept using a lost HTTP/2 connection
+- [bug-lost-route-after-a-rollback](bug-lost-route-after-a-rollback.md): A route from a lost history kept a stream at 503
 - [bug-media-parser-cost](bug-media-parser-cost.md): A small upload exhausted a server's memory or a core
 - [bug-metadata-exit-status](bug-metadata-exit-status.md): A metadata node sometimes exited with 1 after SIGTERM
 - [bug-missed-takedown-after-etcd-loss](bug-missed-takedown-after-etcd-loss.md): A holder served a missed takedown after a loss of etcd's data
@@ -325,6 +338,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-parameter-sets-are-dropped](bug-parameter-sets-are-dropped.md): The ingress dropped parameter sets
 - [bug-parts-dropped-behind-a-lossy-proxy](bug-parts-dropped-behind-a-lossy-proxy.md): Parts were dropped now and then behind a lossy proxy
 - [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
+- [bug-paused-holder-reuses-numbers-after-a-rollback](bug-paused-holder-reuses-numbers-after-a-rollback.md): A paused holder reused numbers after an undetected rollback
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
 - [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
@@ -341,14 +355,16 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-raid-to-unavailable-target](bug-raid-to-unavailable-target.md): Followers left a healthy source for a target that could not be served
 - [bug-rate-limit-reset](bug-rate-limit-reset.md): A new broadcast ID reset the rate limit
 - [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
+- [bug-recorder-exit-status](bug-recorder-exit-status.md): A recorder exited with 0 although segments had expired unrecorded
 - [bug-recorder-omits-segments](bug-recorder-omits-segments.md): The recorder omitted segments, and exited with 0
 - [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
 - [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once
 - [bug-rejected-encoders-leak-connections](bug-rejected-encoders-leak-connections.md): Each rejected encoder leaked a connection to a directory node
-- [bug-release-budget-refuses-on-idle-network](bug-release-budget-refuses-on-idle-network.md): The budget of redirects refuses viewers on an idle network (open)
+- [bug-release-budget-refuses-on-idle-network](bug-release-budget-refuses-on-idle-network.md): The budget of redirects refused viewers on an idle network
 - [bug-removal-of-moved-server](bug-removal-of-moved-server.md): `bitlark remove` accepted a running server that had moved since the backup
 - [bug-removal-of-running-awaited-server](bug-removal-of-running-awaited-server.md): `bitlark remove` accepted a running server after a restore
+- [bug-removed-member-panics](bug-removed-member-panics.md): A removed etcd member panicked before its exit
 - [bug-removed-playback-secret](bug-removed-playback-secret.md): A server accepted a removed playback secret after a restore
 - [bug-rendition-taken-for-broadcast](bug-rendition-taken-for-broadcast.md): One rendition's state was taken for the broadcast's
 - [bug-repair-follows-fastest-write](bug-repair-follows-fastest-write.md): A repair slowed to one segment for each commit
@@ -396,12 +412,14 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
 - [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
 - [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
+- [bug-source-change-waits-for-a-redial](bug-source-change-waits-for-a-redial.md): A source change waited for the redial of a dead server
 - [bug-spliced-renditions](bug-spliced-renditions.md): A viewer could join the bytes of two renditions
 - [bug-srt-pacing-blocks-acknowledgements](bug-srt-pacing-blocks-acknowledgements.md): Pacing blocked the acknowledgements of SRT
 - [bug-srt-timeout-ends-broadcast](bug-srt-timeout-ends-broadcast.md): A broken SRT link ended the broadcast
 - [bug-stalled-disk-and-slow-backup](bug-stalled-disk-and-slow-backup.md): A stalled disk hung fetches, and a slow backup cost uploads
 - [bug-stalled-disk-blocks-exit](bug-stalled-disk-blocks-exit.md): A server with a stalled disk did not exit
 - [bug-stalled-fetches-block-window](bug-stalled-fetches-block-window.md): One client that did not read its responses blocked every window fetch of a server
+- [bug-stalled-host-left-failures-undecided](bug-stalled-host-left-failures-undecided.md): One stalled host made a run with faults invalid
 - [bug-state-file-bit-flip](bug-state-file-bit-flip.md): One flipped bit in a state file fenced the whole cluster
 - [bug-stock-client-limits](bug-stock-client-limits.md): Stock clients get late or wrong outcomes (partly open)
 - [bug-stored-takedown-keeps-key](bug-stored-takedown-keeps-key.md): A restore revived the key of a takedown that every server had on disk
@@ -429,6 +447,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-untrue-admin-answers](bug-untrue-admin-answers.md): Three admin answers were untrue
 - [bug-unusable-certificates](bug-unusable-certificates.md): Unusable certificates were taken into use, and got redirects
 - [bug-uploads-lost-at-a-stop-or-restore](bug-uploads-lost-at-a-stop-or-restore.md): A stop or a restore lost ffmpeg's files
+- [bug-usage-forgets-losses](bug-usage-forgets-losses.md): Usage forgot that a server's share was lost
 - [bug-usage-is-wrong](bug-usage-is-wrong.md): Usage counted viewers twice, and called lossy minutes final
 - [bug-variables-with-digits](bug-variables-with-digits.md): Variables of flags with digits were ignored
 - [bug-variants-differ-in-discontinuity-sequence](bug-variants-differ-in-discontinuity-sequence.md): Variants began one discontinuity sequence at different segments
