@@ -33,7 +33,7 @@ Old and new ran in turn. Writes are those of all servers in a second. Other chan
 |---|---|---|---|
 | Heartbeats for each peer, and one loop that checks all sessions | Heartbeats | 209, 211, 211 | 116, 122, 119 |
 | | Transport, ms of CPU time a second | 107, 101, 95 | 87, 91, 90 |
-| An answer shares the write of another session | Heartbeats | 78, 82, 88 | 65, 67, 62 |
+| An answer shares the write of another session (4abfdc3f; undone) | Heartbeats | 78, 82, 88 | 65, 67, 62 |
 | Static flow control windows for etcd | Writes to etcd | 94, 92, 91 | 40, 39, 40 |
 | | The same, of directory nodes | 67, 66, 67 | 29, 25, 28 |
 | One comparison of the replicas for all directory nodes | `BenchmarkSample`, µs | 149, 169, 188 | 20, 16, 17 |
@@ -50,6 +50,8 @@ An external etcd keeps that half.
 
 ## Wrong guesses
 
+- **That an answer may travel on another session.** After simultaneous dials each direction has its own connection. When one was lost, the shared answers hid that from both ends.
+  An independent, model-run test of the peer transport found 5 of 11 such sessions still open after 75 s, and up to 49 failed uploads. The change had saved under one write a second for each server.
 - **That the goroutines and timers of a session were much of a message's cost.** The writer lost its select, its timer and its deadline, and a message two of its four allocations.
   `BenchmarkMessage` took 22.3, 22.6, 23.5, 26.3 and 25.6 µs before, and 27.0, 24.3, 26.3, 23.9 and 23.5 after: no gain beyond the noise. System calls are over half of it, so only fewer messages help.
 - **That a symmetric hash would let two servers be each other's gateways.** It already is symmetric.

@@ -19,8 +19,6 @@ const (
 	// A heartbeat with flagSurplus permits the receiver to end the idle session, and one with flagProbe needs an answer at once.
 	flagSurplus = 2
 	flagProbe   = 4
-	// frameAnswer answers the messages of another session with the same peer, whose protocol is the header.
-	frameAnswer = 8
 )
 
 // frame is encoded as its kind, two 32-bit lengths, the header and the payload.

@@ -1,12 +1,10 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -38,8 +36,7 @@ type instant = time.Duration
 // monitor ends the sessions of one Network that have failed or are idle. Its traffic grows with the number of peers, and not
 // with the number of sessions (journal/cost-of-the-fleet.md):
 //
-//   - A message needs an answer: any frame of its session, or a frameAnswer in a write of another one. If the receiver writes
-//     nothing to the sender, it sends a heartbeat in each heartbeatInterval.
+//   - A message needs an answer on its own session. That is any frame, and at the latest a heartbeat in each heartbeatInterval.
 //   - If a peer has sent nothing and owes no answer, one of its sessions sends a probe, which the peer answers at once.
 //   - If a peer is overdue, each of its sessions sends a probe, and counts the silence from the peer's last frame.
 //
@@ -56,8 +53,6 @@ type monitoredPeer struct {
 	sessions []*session // Those with an open connection.
 	// lastReadAt includes the sessions that have ended.
 	lastReadAt instant
-	// owing has the sessions that owed an answer at the last check, until a writer takes them. It needs no lock.
-	owing atomic.Pointer[[]*session]
 }
 
 func newMonitor() *monitor {
@@ -73,7 +68,6 @@ func (m *monitor) addSession(s *session) {
 		m.peers[s.peer] = new(monitoredPeer)
 	}
 	now := int64(m.getTime())
-	s.monitored = m.peers[s.peer]
 	s.lastReadAt.Store(now)
 	s.lastMessageAt.Store(now)
 	m.peers[s.peer].sessions = append(m.peers[s.peer].sessions, s)
@@ -87,40 +81,6 @@ func (m *monitor) removeSession(s *session) {
 	peer.lastReadAt = max(peer.lastReadAt, instant(s.lastReadAt.Load()))
 	if peer.sessions = slices.DeleteFunc(peer.sessions, func(other *session) bool { return other == s }); len(peer.sessions) == 0 {
 		delete(m.peers, s.peer)
-	}
-}
-
-// recordAnswer applies a frameAnswer.
-func (m *monitor) recordAnswer(from cluster.NodeID, protocol []byte) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	peer := m.peers[from]
-	if peer == nil {
-		return
-	}
-	for _, s := range peer.sessions {
-		if s.messenger.protocol == string(protocol) {
-			s.hasReceived.Store(true)
-			s.recordRead()
-		}
-	}
-}
-
-// writeAnswers adds the answers that other sessions owe to the write of frames. A connection that may have a backlog of
-// payloads, or may have failed, carries none. Only the writer calls it.
-func (s *session) writeAnswers(writer *bufio.Writer, frames []frame, now int64) {
-	s.carriesPayloads = s.carriesPayloads || slices.ContainsFunc(frames, func(message frame) bool { return len(message.payload) > 0 })
-	since := s.unansweredSince.Load()
-	if s.monitored.owing.Load() == nil || s.carriesPayloads || (since != 0 && instant(now-since) > heartbeatAge) {
-		return
-	}
-	if owing := s.monitored.owing.Swap(nil); owing != nil {
-		for _, other := range *owing {
-			if other != s && other.owesAnswer.Load() {
-				other.recordWrite(now)
-				_ = writeFrame(writer, frame{kind: frameAnswer, header: []byte(other.messenger.protocol)}) // writer repeats the error.
-			}
-		}
 	}
 }
 
@@ -138,20 +98,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 
 func (p *monitoredPeer) checkSessions(now instant) {
 	expectsAnswer := false
-	var owing []*session
-	var lastWriteAt instant
 	for _, s := range p.sessions {
 		p.lastReadAt = max(p.lastReadAt, instant(s.lastReadAt.Load()))
 		expectsAnswer = expectsAnswer || s.unansweredSince.Load() != 0
-		lastWriteAt = max(lastWriteAt, instant(s.lastWriteAt.Load()))
-		if len(p.sessions) > 1 && s.owesAnswer.Load() {
-			owing = append(owing, s)
-		}
-	}
-	if len(owing) > 0 {
-		p.owing.Store(new(owing))
-	} else {
-		p.owing.Store(nil)
 	}
 	silence := now - p.lastReadAt
 	for index, s := range p.sessions {
@@ -160,16 +109,14 @@ func (p *monitoredPeer) checkSessions(now instant) {
 		if silence > overdueAge && (since == 0 || since > p.lastReadAt) {
 			needsProbe = s.unansweredSince.CompareAndSwap(int64(since), int64(p.lastReadAt))
 		}
-		// An answer waits one check for another write, unless the peer has heard nothing for heartbeatAge.
-		needsAnswer := s.owesAnswer.Load() && (s.hadOwed.Swap(true) || now-lastWriteAt > heartbeatAge)
-		if err := s.checkHealth(now, needsProbe && since == 0, needsAnswer); err != nil {
+		if err := s.checkHealth(now, needsProbe && since == 0); err != nil {
 			s.cancel(err)
 		}
 	}
 }
 
 // checkHealth sends a heartbeat if one is due, or returns the reason for which the session must end. It requires monitor.mu.
-func (s *session) checkHealth(now instant, needsProbe, needsAnswer bool) error {
+func (s *session) checkHealth(now instant, needsProbe bool) error {
 	hasExpired := func(since int64) bool { return since != 0 && now-instant(since) > silenceTimeout }
 	if hasExpired(s.unansweredSince.Load()) {
 		return errSilent
@@ -182,7 +129,7 @@ func (s *session) checkHealth(now instant, needsProbe, needsAnswer bool) error {
 		return err
 	}
 	hasChanged := s.isSurplus.Swap(isSurplus) != isSurplus
-	if needsProbe || needsAnswer || hasChanged {
+	if needsProbe || hasChanged || (s.owesAnswer.Load() && now-instant(s.lastWriteAt.Load()) > heartbeatAge) {
 		s.sendHeartbeat(needsProbe)
 	}
 	return nil

@@ -160,25 +160,6 @@ func TestHeartbeatsDoNotGrowWithTheSessionsOfAPeer(t *testing.T) {
 	})
 }
 
-func TestAnswersShareTheWritesOfAnotherSession(t *testing.T) {
-	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
-		pairs[0].exchangeMessages(4 * time.Second)
-		takeWriteCount(pairs)
-		var messageCount int64
-		for range 20 {
-			pairs[1].a.SendMessage("b", wrapperspb.Int64(0), []byte("payload"))
-			pairs[2].a.SendMessage("b", wrapperspb.Int64(0), []byte("payload"))
-			messageCount += 2 + pairs[0].exchangeMessages(2*time.Second)
-		}
-		if actual := takeWriteCount(pairs); actual > messageCount+2 {
-			t.Errorf("%d messages have caused %d writes, expected at most a first heartbeat for each one-way session", messageCount, actual)
-		}
-		for _, pair := range pairs {
-			pair.checkDisconnects(t, 0, 0)
-		}
-	})
-}
-
 func TestLostConnectionDoesNotLoseTheAnswersOfAnother(t *testing.T) {
 	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
 		for round := range 28 {

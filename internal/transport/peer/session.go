@@ -42,15 +42,12 @@ type session struct {
 	done      chan struct{} // Closed after HandleDisconnect.
 	queued    chan struct{} // Signals the writer.
 	attached  chan *Conn    // Holds the peer's simultaneous dial.
-	// Only the writer uses monitored and carriesPayloads.
-	monitored       *monitoredPeer
-	carriesPayloads bool
 	// These are values of type instant. unansweredSince and writingSince are 0 while nothing is pending.
 	lastReadAt, lastWriteAt, lastMessageAt atomic.Int64
 	unansweredSince, writingSince          atomic.Int64
-	// owesAnswer is true if bytes of a message have arrived since the last write, and hadOwed if a check has seen that.
-	owesAnswer, hadOwed atomic.Bool
-	hasReceived         atomic.Bool
+	// owesAnswer is true if bytes of a message have arrived since the last write.
+	owesAnswer  atomic.Bool
+	hasReceived atomic.Bool
 	// isSurplus is what the heartbeats say, and isSurplusForPeer what the last frame read has said.
 	isSurplus, isSurplusForPeer atomic.Bool
 	hasIdleSlot                 bool // Of Messenger.idleSlots. It requires monitor.mu.
@@ -207,10 +204,6 @@ func (s *session) readFrames(connection net.Conn) {
 			return
 		}
 		s.hasReceived.Store(true)
-		if message.kind == frameAnswer {
-			s.messenger.network.monitor.recordAnswer(s.peer, message.header)
-			continue
-		}
 		s.isSurplusForPeer.Store(message.kind&flagSurplus != 0)
 		if message.kind&flagProbe != 0 {
 			s.sendHeartbeat(false)
@@ -246,13 +239,13 @@ func (s *session) writeBatch(activity *activityWriter, frames []frame) error {
 	defer writers.Put(writer)
 	defer writer.Reset(nil)
 	now := s.getTime()
-	s.writeAnswers(writer, frames, now)
 	for index, message := range frames {
 		if message.isExpired != nil && message.isExpired() {
 			s.releaseFrame(&frames[index])
 			continue
 		}
-		s.recordWrite(now)
+		s.lastWriteAt.Store(now)
+		s.owesAnswer.Store(false)
 		if message.kind == frameMessage {
 			s.lastMessageAt.Store(now)
 		}
@@ -270,17 +263,6 @@ func (s *session) writeBatch(activity *activityWriter, frames []frame) error {
 	return writer.Flush()
 }
 
-func (s *session) recordRead() {
-	s.lastReadAt.Store(s.getTime())
-	s.unansweredSince.Store(0)
-}
-
-func (s *session) recordWrite(now int64) {
-	s.lastWriteAt.Store(now)
-	s.owesAnswer.Store(false)
-	s.hadOwed.Store(false)
-}
-
 func (s *session) getTime() int64 { return int64(s.messenger.network.monitor.getTime()) }
 
 // activityReader records each read, so a large message on a slow link does not count as silence.
@@ -294,7 +276,8 @@ type activityReader struct {
 
 func (r *activityReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.connection.Read(buffer)
-	r.session.recordRead()
+	r.session.lastReadAt.Store(r.session.getTime())
+	r.session.unansweredSince.Store(0)
 	if r.isInsideFrame {
 		r.session.owesAnswer.Store(true)
 	}
