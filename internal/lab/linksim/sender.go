@@ -86,7 +86,7 @@ func (s *sender) scanChunk(plaintext []byte) span {
 	}
 	s.scanner = scanner
 	s.traffic.addSpan(body)
-	return span{length: len(plaintext), charge: first.charge + body.charge}
+	return span{length: len(plaintext), charge: first.charge + body.charge, isPayload: true}
 }
 
 // enqueueEnd queues the end of the stream behind all data.

@@ -214,6 +214,21 @@ func TestCoalescedMessageBetweenServersIsOneWrite(t *testing.T) {
 	})
 }
 
+func TestCoalescedCopyCrossesTheBackbone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newPipeNetwork(t)
+		source, remote := network.startNode(Endpoint{Kind: KindServer}), Endpoint{Kind: KindServer, Region: 1}
+		source.options.CoalesceResponses = true
+		subscriber, accepted := source.connectFrom(network.newEmulator(remote), remote)
+		measureTransfer(t, accepted, subscriber, newSegmentBody(0))
+		bodyBytes := source.TakeInterRegionBytes(remote.Region)
+		measureTransfer(t, accepted, subscriber, slices.Concat([]byte("header"), newSegmentBody(1)))
+		if actual := source.TakeInterRegionBytes(remote.Region); bodyBytes == 0 || actual < bodyBytes {
+			t.Errorf("coalesced copy has %d bytes between regions, expected at least the %d of a separate body", actual, bodyBytes)
+		}
+	})
+}
+
 func TestBatchIntervalDelaysOnlyBytesAfterTheFirstBody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newPipeNetwork(t)
