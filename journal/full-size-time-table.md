@@ -19,7 +19,7 @@ The hosts are virtual machines whose traffic passes through a user-space tunnel,
 
 Both targets, 0 violations and 300 ms, are missed. The run is invalid because a load worker was up to 17 s late, and because 492 failures were undecided. No number had two contents, and there was no disorder or missing marker.
 308 of 266,442 fetches got no answer without a fault's excuse, so the run does not show that every segment stayed fetchable. Publishers gave up 5,889 segments that had not been acknowledged.
-88 viewers got 404 `stream-offline` for a broadcast that the lab counted as running. Its publisher may have been stalled; the results cannot show that.
+88 viewers got 404 `stream-offline` for a broadcast that the lab counted as running. The lab counted from the scheduled start instead of the first save, and the results cannot decide those 88 one by one.
 
 ## Answers
 
@@ -43,7 +43,7 @@ Without the viewers on the tenth of the hosts with the most stolen time, the rai
 The tunnels and the hosts' other work take more than the servers, and the load generator 40% as much. Servers write to other nodes about 930,000 times a second, against 1.4 million times to viewers. Those writes are sparse on each connection, so most probably also cause an acknowledgement.
 Heartbeats doubled during the run, probably as idle connections accumulated.
 
-So each host needs less to do, and above all fewer packets and wake-ups.
+So each host needs less to do, and above all fewer packets and wake-ups: a server had 2,600 context switches a second. [Halving the costs](lower-costs.md) has what followed.
 
 ## The tables
 

@@ -4,3 +4,60 @@
 
 One machine has at most 8 servers at the density of [full size](full-size-time-table.md), so it cannot show what the changes gain with many peers, nor whether a tenth of the scale is now valid and clean.
 The commits before and after them run `full-scale-host-lost` at scale 0.1 at the same time, on 40 hosts of 6 cores each, with polling and without the filter, like [run B](scale-after-the-redesign.md#a-control-run).
+
+## Result
+
+**The target, half of 03ac1ae5's CPU time and packets, is missed for all three operations.** A server's mix of work takes 0.82 of the CPU time. Each area's entry has its options and the gain of each change:
+[deliveries](cost-of-a-delivery.md), [saves](cost-of-a-save.md), [replicas](cost-of-replicas.md), [the fleet](cost-of-the-fleet.md), [the runtime and the lab](cost-of-the-runtime.md), and [real bytes](cost-of-real-bytes.md).
+
+### One machine
+
+Measured on 32 quiet cores with `LOAD_LAB=NEW/bin/bitlark-lab NEW/scripts/measure-figures.sh CHECKOUT costs`, three times each in turn. Both versions had the same clients, and the same `linksim/sender.go`.
+Five workloads give the servers' whole CPU time and all TCP packets, less those of an idle fleet, and three equations divide them. Every run was valid and had no violation.
+
+| | 03ac1ae5, µs | 3078f0df | Ratio of the medians | The limit, µs | Packets before | After | The limit |
+|---|---|---|---|---|---|---|---|
+| Delivery | 85, 88, 83 | 81, 75, 77 | 0.91 | 7 | 3.05, 3.04, 3.04 | 3.03, 3.02, 3.02 | 2, or 3 for a held poll |
+| Save | 3,090, 3,096, 2,945 | 2,410, 2,196, 2,267 | 0.73 | 189 | 19.2, 19.0, 19.5 | 15.3, 14.9, 15.3 | 6.6 |
+| Copy, with 2 s of its replica's upkeep | 463, 452, 435 | 334, 299, 302 | 0.67 | 6 | 2.86, 2.76, 2.69 | 1.96, 2.11, 1.99 | 1.5 |
+| The mix, for each delivery | 192, 193, 183 | 166, 155, 157 | 0.82 | | 3.70, 3.72, 3.72 | 3.65, 3.66, 3.65 | |
+
+**Half of a delivery's packets, 1.5, lies below the floor** of one request and one response. Half of a copy's, 1.4, is just below the trivial program's.
+
+A first comparison, at 9be601c1, gave 79, 79 and 75 µs for a delivery, 2,287, 2,210 and 2,166 for a save, and 323, 330 and 312 for a copy. Its 03ac1ae5 had 83, 79 and 90; 2,953, 2,814 and 3,166; and 480, 458 and 496.
+It seemed to halve a copy's packets, from 4.3 to 2.1, but two thirds of that was the emulator, which had stopped to split a message into two writes.
+The later changes, huge pages among them, are not visible beyond the noise between the two comparisons.
+
+### A tenth of the scale
+
+Measured once each with seed 1, at the same time, for 55 core-hours: 120 servers, 6,000 broadcasts and up to 330,000 viewers. From outside, polling hosts read 100%. The hypervisor took a mean of 0.6 cores from each, and up to 4.
+
+| | f78689c3 | 3078f0df |
+|---|---|---|
+| Valid | No: a load worker was 1.4 s late | Yes |
+| Violations | 135 | **466**, of which 427 at the clients of one host, as the partition began |
+| Raid join p50; p99, ms | 250; 585 | 242; 504 |
+| Background join p99; resume p99, ms | 1,346; 3,437 | 867; 3,168 |
+| A server's cores; MB | 0.30; 195 | 0.24; 169 |
+| The product's cores; over its limit | 36.6; 13.7 | 29.8; 11.2 |
+| Delivery: µs; writes | 122; 1.1 | 109; 1.1 |
+| Save | 2,576; 11.4 | 1,941; 8.2 |
+| Copy | 487; 3.8 | 291; 1.9 |
+| Steady writes a second: proofs; pings and acknowledgements; heartbeats; etcd | 15,743; 18,478; 2,116; 731 | 6,651; 10,087; 1,100; 410 |
+
+- The later build includes the emulator's change, which removes one write of each copy and of each save. Its table also charges the peer transport to those two, which the earlier one does not.
+- The load worker of that one host was only 0.4 s late, and it lost no more time than others. Why its viewers timed out is not traced. One run each cannot show whether 466 against 135 is a regression.
+- The later run reported 7 Gbit/s between regions instead of 153: the emulator's change had made a copy count as control traffic. No limit between regions applied. `TestCoalescedCopyCrossesTheBackbone` shows the fix.
+- The nodes' connections with each other were alike in both builds, at one instant. At f78689c3 a server took 0.37 cores at full size, or 1.23 times as much, without polling and with the filter.
+
+**With this code, the largest valid and clean run is `raid-click` at scale 0.02, on one machine.** The table at full size has not been repeated after the changes.
+
+## What stands in the way
+
+| | Measurement |
+|---|---|
+| A delivery has no large part left | No function outside the kernel has over 1.3% of a server's time. The kernel, TLS and the emulator are a third of a delivery |
+| A lightly loaded server sleeps between events, and the trivial program never does | Go's scheduler and its monitor thread have 16% of a server's time. A save has 47 context switches |
+| A save has three ordered disk commits | About 160 µs each, which preallocation and direct I/O barely changed |
+| Failure detection needs a message for each pair of servers every 600 ms | Simulated: 22,000 of 47,600 pairs carry one stream |
+| The test bed | At full size the tunnels took more than the servers, and 37 of 308 hosts lost over 3 cores for 5 s. A cheaper product removes neither |
