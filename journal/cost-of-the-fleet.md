@@ -43,7 +43,16 @@ The second and third change were measured together, but have separate counters. 
 The lab's profile of reports is too noisy to show the fourth change, and the last needs a large fleet. None of them has run at full size.
 
 **Heartbeats.** Each session sent one in both directions every 4 s, even beside a busy session with the same peer. [The monitor](../internal/transport/peer/monitor.go) has the new rules. A lost peer's sessions end after 15 to 17 s,
-instead of 15 to 19. The cost: if only one connection is lost, the end that sends no message on it notices after up to 79 s, or 15 s after its next message.
+instead of 15 to 19. At first an idle session had no heartbeat while its peer was heard on another one, and the loss of its connection [went unnoticed for up to 79 s](bug-lost-peer-connection-noticed-late.md).
+Now it has one probe and one answer in about 7 s, and ends within 20 s. **That gives back part of the gain in the table,** whose runs were not repeated:
+
+| | Heartbeats for each session | For each peer | With probes of idle sessions (now) |
+|---|---|---|---|
+| Heartbeats of four idle sessions in 280 s, virtual time | 560, calculated | 162 | 360 |
+| The same of three idle sessions beside a busy one | 420, calculated | 30 | 240 |
+| All writes a second between three servers after nine broadcasts; one run of 56 s | 30.3 (21 connections) | 24.6 (22) | 28.4 (20) |
+
+The first figure of the last row is that of the previous release. An idle session costs 0.29 writes a second at both ends together, instead of 0.5. Sessions with messages cost no more than in the first table.
 
 **etcd.** With a dynamic window, gRPC answers nearly every message with a ping. 100 reads made the client write 210 pings and answers to pings, and 104 with a static window at its own end alone.
 An external etcd keeps that half.

@@ -21,8 +21,10 @@ const (
 	heartbeatAge = heartbeatInterval - checkInterval/2
 	// overdueAge is a silence that a running peer never causes.
 	overdueAge = heartbeatAge + 2*checkInterval
-	// keepAliveAge keeps the state of an unused connection in firewalls.
-	keepAliveAge = time.Minute
+	// A session that has read nothing for probeAge sends a probe, and ends unless it reads within probeTimeout.
+	// That is the sixth check after the probe, so a pause of 10 s ends no session.
+	probeAge     = 3 * checkInterval
+	probeTimeout = 6*checkInterval - checkInterval/2
 )
 
 var (
@@ -33,15 +35,16 @@ var (
 // instant is a time since the creation of a monitor. It is never 0.
 type instant = time.Duration
 
-// monitor ends the sessions of one Network that have failed or are idle. Its traffic grows with the number of peers, and not
-// with the number of sessions (journal/cost-of-the-fleet.md):
+// monitor ends the sessions of one Network that have failed or are idle. A session with messages in both directions
+// needs no heartbeat (journal/cost-of-the-fleet.md):
 //
 //   - A message needs an answer on its own session. That is any frame, and at the latest a heartbeat in each heartbeatInterval.
 //   - If a peer has sent nothing and owes no answer, one of its sessions sends a probe, which the peer answers at once.
 //   - If a peer is overdue, each of its sessions sends a probe, and counts the silence from the peer's last frame.
+//   - A session that has read nothing for probeAge sends a probe, whatever the peer's other sessions have read.
 //
-// So the loss of a peer ends all of its sessions after silenceTimeout, and the loss of one connection ends its session
-// silenceTimeout after a message.
+// So the loss of a peer ends all of its sessions after silenceTimeout, and the loss of one connection ends its session at
+// both nodes within 20 s. After simultaneous dials, the reader of the lost connection closes both.
 type monitor struct {
 	createdAt time.Time
 
@@ -104,7 +107,7 @@ func (p *monitoredPeer) checkSessions(now instant) {
 	}
 	silence := now - p.lastReadAt
 	for index, s := range p.sessions {
-		needsProbe := (index == 0 && !expectsAnswer && silence > heartbeatAge) || now-instant(s.lastReadAt.Load()) > keepAliveAge
+		needsProbe := index == 0 && !expectsAnswer && silence > heartbeatAge
 		since := instant(s.unansweredSince.Load())
 		if silence > overdueAge && (since == 0 || since > p.lastReadAt) {
 			needsProbe = s.unansweredSince.CompareAndSwap(int64(since), int64(p.lastReadAt))
@@ -118,7 +121,12 @@ func (p *monitoredPeer) checkSessions(now instant) {
 // checkHealth sends a heartbeat if one is due, or returns the reason for which the session must end. It requires monitor.mu.
 func (s *session) checkHealth(now instant, needsProbe bool) error {
 	hasExpired := func(since int64) bool { return since != 0 && now-instant(since) > silenceTimeout }
-	if hasExpired(s.unansweredSince.Load()) {
+	if lastReadAt := instant(s.lastReadAt.Load()); lastReadAt >= s.probedAt {
+		if s.probedAt = 0; now-lastReadAt > probeAge {
+			s.probedAt, needsProbe = now, true
+		}
+	}
+	if hasExpired(s.unansweredSince.Load()) || (s.probedAt != 0 && now-s.probedAt > probeTimeout) {
 		return errSilent
 	}
 	if hasExpired(s.writingSince.Load()) {

@@ -85,7 +85,11 @@ func connectProtocols(t *testing.T, offset time.Duration) (pairs [protocolCount]
 	optionsA, optionsB := fabric.NewOptions("a"), fabric.NewOptions("b")
 	optionsB.Listener = faultyListener{optionsB.Listener, paths}
 	var dialed atomic.Pointer[faultyPath]
-	fabric.WrapConn = func(_, _ cluster.NodeID, connection net.Conn) net.Conn {
+	fabric.WrapConn = func(from, _ cluster.NodeID, connection net.Conn) net.Conn {
+		if from == "b" { // Its dials are slow, and have no fault.
+			time.Sleep(10 * time.Millisecond)
+			return connection
+		}
 		paths <- dialed.Load()
 		return faultyConn{Conn: connection, path: dialed.Load()}
 	}
@@ -143,14 +147,14 @@ func takeWriteCount(pairs [protocolCount]*protocolPair) (writeCount int64) {
 	return writeCount
 }
 
-func TestHeartbeatsDoNotGrowWithTheSessionsOfAPeer(t *testing.T) {
+func TestOnlyIdleSessionsSendHeartbeats(t *testing.T) {
 	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
 		takeWriteCount(pairs)
-		time.Sleep(20 * time.Second)
-		if actual := takeWriteCount(pairs); actual > 12 {
-			t.Errorf("idle sessions have %d writes in 20 s, expected one probe and one answer in 4 s", actual)
+		time.Sleep(140 * time.Second)
+		if actual, limit := takeWriteCount(pairs), int64(2*(35+20*(protocolCount-1)+protocolCount)); actual > limit {
+			t.Errorf("idle sessions have %d writes in 140 s, expected at most %d: two in 4 s for one, and two in 7 s for each other", actual, limit)
 		}
-		if messageCount, actual := pairs[2].exchangeMessages(20*time.Second), takeWriteCount(pairs); actual > messageCount {
+		if messageCount, actual := pairs[2].exchangeMessages(20*time.Second), pairs[2].writeCount.Load(); actual > messageCount {
 			t.Errorf("%d messages have caused %d writes, expected no heartbeat", messageCount, actual)
 		}
 		pairs[2].exchangeMessages(3 * time.Minute)
@@ -199,16 +203,84 @@ func TestLostConnectionEndsOnlyItsSession(t *testing.T) {
 		pairs[1].isDropping.Store(true)
 		pairs[1].a.SendMessage("b", wrapperspb.Int64(0), nil)
 		pairs[0].exchangeMessages(17 * time.Second)
-		pairs[1].checkDisconnects(t, 1, 0)
-		pairs[0].exchangeMessages(time.Minute)
+		if actual := pairs[1].handlerA.disconnectCount.Load(); actual != 1 {
+			t.Errorf("the sender has %d disconnects after 17 s, expected 1", actual)
+		}
+		pairs[0].exchangeMessages(3 * time.Second)
 		pairs[1].checkDisconnects(t, 1, 1)
+		pairs[0].exchangeMessages(time.Minute)
 		pairs[0].checkDisconnects(t, 0, 0)
 		pairs[2].checkDisconnects(t, 0, 0)
 	})
 }
 
+// forEachPhase is forEachOffset with each delay in one period of the probes. The first session is busy during the delay.
+func forEachPhase(t *testing.T, check func(t *testing.T, pairs [protocolCount]*protocolPair)) {
+	for delay := time.Duration(0); delay < 8*time.Second; delay += 500 * time.Millisecond {
+		forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+			pairs[0].exchangeMessages(delay)
+			check(t, pairs)
+		})
+	}
+}
+
+func TestLostIdleConnectionEndsItsSessionAtBothNodes(t *testing.T) {
+	forEachPhase(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+		synctest.Wait()
+		pairs[1].isDropping.Store(true)
+		pairs[0].exchangeMessages(20 * time.Second)
+		pairs[0].checkDisconnects(t, 0, 0)
+		pairs[1].checkDisconnects(t, 1, 1)
+		pairs[2].checkDisconnects(t, 0, 0)
+	})
+}
+
+// redialSimultaneously gives the last session one connection for each direction. Its faultyPath is that from a to b.
+func redialSimultaneously(t *testing.T, pairs [protocolCount]*protocolPair) *protocolPair {
+	pair := pairs[protocolCount-1]
+	pair.a.DisconnectPeer("b")
+	time.Sleep(time.Second)
+	pair.checkDisconnects(t, 1, 1)
+	pair.b.SendMessage("a", wrapperspb.Int64(0), nil)
+	pair.a.SendMessage("b", wrapperspb.Int64(0), nil)
+	time.Sleep(time.Second)
+	takeWriteCount(pairs)
+	pair.b.SendMessage("a", wrapperspb.Int64(0), nil)
+	if synctest.Wait(); pair.writeCount.Load() != 0 {
+		t.Fatal("node b writes to the connection that a has dialed, expected a second connection")
+	}
+	time.Sleep(5 * time.Second) // Each message has its answer by then.
+	return pair
+}
+
+func TestLostDirectionAfterSimultaneousDialsEndsItsSession(t *testing.T) {
+	for name, senders := range map[string]struct{ a, b bool }{"both": {true, true}, "a": {a: true}, "b": {b: true}, "none": {}} {
+		t.Run("senders="+name, func(t *testing.T) {
+			forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+				pair := redialSimultaneously(t, pairs)
+				pair.isDropping.Store(true)
+				for endsAt := time.Now().Add(20 * time.Second); time.Now().Before(endsAt); {
+					isOpen := pair.handlerA.disconnectCount.Load() == 1 && pair.handlerB.disconnectCount.Load() == 1
+					if senders.a && isOpen {
+						pair.a.SendMessage("b", wrapperspb.Int64(0), nil)
+					}
+					if senders.b && isOpen {
+						pair.b.SendMessage("a", wrapperspb.Int64(0), nil)
+					}
+					pairs[0].exchangeMessages(500 * time.Millisecond)
+					synctest.Wait()
+				}
+				pair.checkDisconnects(t, 2, 2)
+				for _, other := range pairs[:protocolCount-1] {
+					other.checkDisconnects(t, 0, 0)
+				}
+			})
+		})
+	}
+}
+
 func TestSessionsOutlastAPauseOfTenSeconds(t *testing.T) {
-	forEachOffset(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
+	forEachPhase(t, func(t *testing.T, pairs [protocolCount]*protocolPair) {
 		resumed := make(chan struct{})
 		for _, pair := range pairs {
 			pair.resumed.Store(&resumed)

@@ -51,6 +51,8 @@ type session struct {
 	// isSurplus is what the heartbeats say, and isSurplusForPeer what the last frame read has said.
 	isSurplus, isSurplusForPeer atomic.Bool
 	hasIdleSlot                 bool // Of Messenger.idleSlots. It requires monitor.mu.
+	// probedAt is the check that has found no read within probeAge, or 0. It requires monitor.mu.
+	probedAt instant
 
 	mu    sync.Mutex // Guards the fields below.
 	queue []frame
