@@ -765,7 +765,9 @@ type Message struct {
 	//	*Message_LeaseAnswer
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// In a pong and a prepared: why the sender's disk cannot store segments, or empty.
-	DiskFault     string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	DiskFault string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	// In a pong and a prepared: the sender has recently stalled repeatedly or lacked CPU time.
+	IsSenderSlow  bool `protobuf:"varint,51,opt,name=is_sender_slow,json=isSenderSlow,proto3" json:"is_sender_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1001,13 @@ func (x *Message) GetDiskFault() string {
 		return x.DiskFault
 	}
 	return ""
+}
+
+func (x *Message) GetIsSenderSlow() bool {
+	if x != nil {
+		return x.IsSenderSlow
+	}
+	return false
 }
 
 type isMessage_Kind interface {
@@ -2830,7 +2839,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +
 	"min_number\x18\x02 \x01(\x04R\tminNumber\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\x9c\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc2\n" +
 	"\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
@@ -2863,7 +2872,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\rlease_request\x18\x1e \x01(\v2\x1c.bitlark.ingest.LeaseRequestH\x00R\fleaseRequest\x12@\n" +
 	"\flease_answer\x18\x1f \x01(\v2\x1b.bitlark.ingest.LeaseAnswerH\x00R\vleaseAnswer\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x182 \x01(\tR\tdiskFaultB\x06\n" +
+	"disk_fault\x182 \x01(\tR\tdiskFault\x12$\n" +
+	"\x0eis_sender_slow\x183 \x01(\bR\fisSenderSlowB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb7\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +

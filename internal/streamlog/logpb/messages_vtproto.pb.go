@@ -656,6 +656,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsSenderSlow {
+		i--
+		if m.IsSenderSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.DiskFault) > 0 {
 		i -= len(m.DiskFault)
 		copy(dAtA[i:], m.DiskFault)
@@ -2855,6 +2867,9 @@ func (m *Message) SizeVT() (n int) {
 	l = len(m.DiskFault)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSenderSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6108,6 +6123,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskFault = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSenderSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSenderSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

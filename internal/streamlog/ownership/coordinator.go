@@ -193,7 +193,7 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	t.roster = n.membership.GetRoster()
 	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID { return s.rankBackupsWithinLinks(t.roster, ownerID) }
 	preferred := co.listPreferredHolders()
-	owners := append(slices.Clone(preferred), n.self.ID)
+	owners := slices.Concat(preferred, s.listSubstituteOwners(t.roster), []cluster.NodeID{n.self.ID})
 	if !n.canHold() || n.hasReadFault() {
 		owners = append(owners, getRanking(n.self.ID)...)
 	}

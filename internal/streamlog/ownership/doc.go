@@ -69,6 +69,9 @@
 // partnerCount partners in the partnerRegionCount regions with the cheapest links (package backbone), or else any other
 // server. In a cluster of one failure domain, saves wait when another domain starts, until the backup has moved there.
 //
+// A server that has recently stalled repeatedly or lacked CPU time, while most others have not, is the last choice as a
+// new backup. It prefers another server of its region as the owner of a stream without holders (slowservers.go).
+//
 // A part waits for its predecessor. The next entry takes all waiting parts of the segment, so saves keep up with a
 // distant backup. A segment is open until an entry closes it with the digest. Each entry carries the hash state, so a
 // new owner needs no earlier part. A takeover continues it. A later index, the broadcast's end or broadcastTimeout

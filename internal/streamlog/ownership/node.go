@@ -62,8 +62,9 @@ type Node struct {
 	// pauseEndedAt is the end of the last stall of over silenceTimeout.
 	pauseEndedAt time.Time
 	// stall is the longest recent time during which this process did not run.
-	stall      decayingMax
-	saturation saturation
+	stall       decayingMax
+	saturation  saturation
+	slowServers slowServers
 	// saveDelay is the recent peak of the delay that TakeSaveDelayGrowth has reported.
 	saveDelay decayingMax
 
@@ -125,6 +126,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		retainedSections:   make(map[string]*sectionIndex),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
+		slowServers:        slowServers{observedAt: now, reports: make(map[cluster.NodeID]slownessReport)},
 		budgets:            newBudgets(),
 		repairWrites:       newRepairWrites(),
 	}
@@ -192,6 +194,7 @@ func (n *Node) HandleMessage(now time.Time, from cluster.NodeID, message *logpb.
 func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payload []byte) *stream {
 	if hasDiskReport(message) {
 		n.HandleDiskReport(from, message.DiskFault)
+		n.recordSlowness(from, message.IsSenderSlow)
 	}
 	switch kind := message.Kind.(type) {
 	case *logpb.Message_Ping:
@@ -278,7 +281,7 @@ func (n *Node) endEvent(s *stream) {
 
 func (n *Node) sendMessage(to cluster.NodeID, message *logpb.Message, payload []byte) {
 	if hasDiskReport(message) {
-		message.DiskFault = n.disk.getBlockingFault(n.now)
+		message.DiskFault, message.IsSenderSlow = n.disk.getBlockingFault(n.now), n.isSlow()
 	}
 	if to == n.self.ID {
 		n.loopback = append(n.loopback, envelope{message, payload})

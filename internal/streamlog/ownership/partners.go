@@ -35,12 +35,15 @@ func (c backupCandidates) rankBackups(stream string) []cluster.NodeID {
 }
 
 // rankBackupsWithinLinks is rankBackups for an epoch of ownerID, with the candidates last whose link is full of saves.
-// Only an owner itself knows its other streams.
+// Only an owner itself knows its other streams. Slow servers are last among the remote candidates, and among the local ones.
 func (s *stream) rankBackupsWithinLinks(roster *cluster.Roster, ownerID cluster.NodeID) []cluster.NodeID {
 	n := s.node
 	candidates := n.backups.getCandidates(roster, ownerID)
 	ranking := candidates.rankBackups(s.name)
-	backbone.SortBackups(roster, ownerID, ranking[:len(candidates.partners)+len(candidates.distant)], func(region string) int64 {
+	remoteCount, slowIDs := len(candidates.partners)+len(candidates.distant), n.listSlowServers()
+	demoteServers(ranking[:remoteCount], slowIDs)
+	demoteServers(ranking[remoteCount:remoteCount+len(candidates.local)], slowIDs)
+	backbone.SortBackups(roster, ownerID, ranking[:remoteCount], func(region string) int64 {
 		saveBps := cmp.Or(s.record.SumBitrates(), n.maxBitrateBps)
 		for _, other := range n.streams {
 			if record := &other.record; other != s && record.Live && record.Owner.ID == ownerID && roster.GetRegion(record.Backup.ID) == region {
