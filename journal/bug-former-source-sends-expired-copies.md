@@ -12,7 +12,7 @@ It sent the same segments, however old, until the queue was empty or overflowed 
 | Drop a subscription's queue when it ends | If all sources are 2 to 3.5 s late, each change would drop the segment that was about to arrive |
 | Count arriving bytes as progress | A source whose own link is full would be replaced later, and that is the case in which a change helps |
 
-**Still open.** A segment that is 1.5 to 6 s late is still sent by both sources. Parts, and segments that follow their parts, never expire, because later messages rely on them.
+**Left open.** A segment that was 1.5 to 6 s late was still sent by both sources, and parts never expired. [A later fix](bug-source-changes-sustain-full-link.md) replaced this rule.
 
 **Cost.** One allocation for each copy.
 

@@ -149,7 +149,7 @@
 //     exceed its capacity, and the stream has another subscriber there.
 //   - silent: No status has arrived for silenceTimeout, and another candidate has answered a probe. A source without a
 //     new proof sends a heartbeat after heartbeatInterval.
-//   - stalled: A proof names a segment that does not arrive within stallTimeout.
+//   - stalled: A proof names a segment that does not arrive within stallTimeout, unless no other source can be faster.
 //   - outdated: The source answers, but a probe finds a candidate whose proof is newer by more than fresherMargin.
 //   - cycle_or_depth: The chain of sources includes this server, or is longer than maxDepth.
 //   - corrupt: A segment does not match its digest.
@@ -165,8 +165,16 @@
 // Slowness must not add copies. Each consecutive silent or stalled timeout of a running replica extends the next by
 // timeoutIncrement, up to maxTimeoutCount times, so a replica whose sources are all slow settles on one. While a server
 // or its source lacks CPU time, the extension is at least saturationExtension, and half of that for a first answer. It
-// also postpones probes. A segment that a former source still delivers is accepted. A source drops a whole segment that has
-// waited maxQueueTime in its queue, unless it is the newest of a current subscription.
+// also postpones probes. A segment that a former source still delivers is accepted.
+//
+// A stalled source whose bytes still arrive is not replaced by a server that is late too, for any stream (slowsources.go).
+// If several sources are late, and they are the majority, this server's own link is taken to be full. Its replicas then try
+// one unknown source in each sourceTrialInterval, and a fetch waits for its source instead of also reading the window.
+// A replica that gets no segment for failureRetention changes its source in any case.
+//
+// A source drops the queued segments and parts of a subscription that has ended, because the next source sends them. It also
+// drops a segment, with its parts, that is older than maxQueueTime, has waited minQueueTime and has a successor, unless its
+// first part has been sent. The socket takes only maxSocketUnsentBytes, so a backlog waits where it can be dropped.
 //
 // A source that answers without fresh proofs is either partitioned or waiting for a takeover, like every other server.
 // So its subscriber stays, and probes the other candidates every probeInterval. Probes start at a proof age of

@@ -89,12 +89,19 @@ func (r *Replica) repeatFetches() {
 
 // runFetch falls back to the Window. It runs without the lock.
 func (r *Replica) runFetch(ctx context.Context, number uint64, pending *fetch) {
-	select {
-	case <-pending.done:
-		return
-	case <-ctx.Done():
-	case <-pending.sourceFailed:
-	case <-time.After(sourceFetchTimeout):
+	for awaitsSource := true; awaitsSource; {
+		awaitsSource = false
+		select {
+		case <-pending.done:
+			return
+		case <-ctx.Done():
+		case <-pending.sourceFailed:
+		case <-time.After(sourceFetchTimeout):
+			// The Window's copy would cross the same full link as the source's.
+			r.applyUpdate(func(r *Replica) {
+				awaitsSource = r.hub.sources.isInboundCongested() && r.hub.sources.isSending(pending.askedSource, time.Now())
+			})
+		}
 	}
 	r.hub.metrics.windowReads.Inc()
 	result, err := r.hub.options.Window.ReadSegment(ctx, r.key, number)

@@ -126,6 +126,7 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 	}
 	h.metrics.receivedBytes.Add(float64(len(body)))
 	now := time.Now()
+	h.sources.recordBytes(from, now)
 	if header.Part != nil {
 		h.handlePart(from, header, body, now)
 		return
@@ -141,6 +142,9 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 	h.acceptPayload(from, header, isIntact, now, func(r *Replica) {
 		r.recordTransit(from, received, now)
 		r.addSegment(received, now)
+		if from == r.upstream.source && !r.cache.awaitsSegment() {
+			h.sources.recordOnTimeSegment(from, now)
+		}
 	})
 }
 

@@ -84,6 +84,7 @@ type Hub struct {
 	silence       peerSilence
 	reports       reportTable
 	queueDelay    delayEstimator
+	sources       *sourceTable
 
 	probeLimiter   *rate.Limiter
 	flushDeadlines *deadlineTable[*link]
@@ -104,6 +105,7 @@ func New(options Options) *Hub {
 	h := &Hub{
 		options:        options,
 		metrics:        newMetrics(options.Metrics),
+		sources:        newSourceTable(),
 		flushDeadlines: newDeadlineTable[*link](),
 		checkDeadlines: newDeadlineTable[*Replica](),
 		clock: clock{
@@ -115,6 +117,7 @@ func New(options Options) *Hub {
 	h.probeLimiter = rate.NewLimiter(maxProbeRate, maxProbeRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.controlMessenger = peer.NewMessenger(options.Network, controlProtocol, controlHandler{h})
+	options.Network.LimitUnsentBytes(segmentProtocol, maxSocketUnsentBytes)
 	h.segmentMessenger = peer.NewMessenger(options.Network, segmentProtocol, segmentHandler{h})
 	return h
 }
@@ -150,6 +153,7 @@ func (h *Hub) runTicks(ctx context.Context) {
 		h.silence.recordTick(h.checkReplicas(now))
 		h.flushProofBatches(now)
 		h.queueDelay.updateMedian(now)
+		h.sources.updateMajority(now)
 		h.warmGateways(now)
 	}
 }

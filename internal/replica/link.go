@@ -16,6 +16,9 @@ const (
 	maxBatchControls = 1024
 	// maxYieldFactor leaves a peer's backlog half of a busy link.
 	maxYieldFactor = 2
+	// maxSocketUnsentBytes bounds the segment bytes that can no longer be dropped, beyond those in flight. A send buffer
+	// holds up to 16 MiB, or 22 s of a stream of 6 Mbit/s. A lower bound needs more writes for each segment.
+	maxSocketUnsentBytes = 1 << 20
 )
 
 // link is the state that all streams share for one peer. It ends with the control session.
@@ -187,8 +190,10 @@ func (l *link) openSegmentConnection() {
 	}
 }
 
+// sendSegment sends a segment outside a subscription. It is dropped after fetchTimeout in the queue, when no fetch waits for it.
 func (l *link) sendSegment(key cluster.ReplicaKey, sent *segment.Segment) {
-	l.sendRemainder(key, sent, 0, nil)
+	queuedAt := time.Now()
+	l.sendRemainder(key, sent, 0, func() bool { return time.Since(queuedAt) > fetchTimeout })
 }
 
 // sendPayload sends one message on the segment connection. The peer discards one with an empty header.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"bitlark.example/bitlark/internal/cluster"
 )
 
@@ -28,6 +30,20 @@ type faultyNetwork struct {
 	isBlocked   blockRule
 	extraDelay  time.Duration
 	ruleChanged chan struct{}
+	// inboundLimiters and outboundLimiters have the servers whose segment bytes share a limited link.
+	inboundLimiters, outboundLimiters sync.Map // cluster.NodeID to *rate.Limiter.
+}
+
+const packetBytes = 8 << 10
+
+func setLinkRate(limiters *sync.Map, id cluster.NodeID, bytesPerSecond float64) {
+	limiters.Store(id, rate.NewLimiter(rate.Limit(bytesPerSecond), packetBytes))
+}
+
+func waitForLink(limiters *sync.Map, id cluster.NodeID, byteCount int) {
+	if limiter, found := limiters.Load(id); found {
+		time.Sleep(limiter.(*rate.Limiter).ReserveN(time.Now(), byteCount).Delay())
+	}
 }
 
 func newFaultyNetwork(regions map[cluster.NodeID]string) *faultyNetwork {
@@ -84,9 +100,13 @@ func (n *faultyNetwork) relayBytes(source, destination net.Conn, from, to cluste
 	packets := make(chan packet, 4096)
 	go func() {
 		defer close(packets)
-		buffer := make([]byte, 8<<10)
+		buffer := make([]byte, packetBytes)
 		for {
 			byteCount, err := source.Read(buffer)
+			if carriesSegments {
+				waitForLink(&n.outboundLimiters, from, byteCount)
+				waitForLink(&n.inboundLimiters, to, byteCount)
+			}
 			n.mu.Lock()
 			arrivesAt := time.Now().Add(delay + n.extraDelay)
 			n.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 // saveRenditions saves number in a broadcast with names, whose bitrates descend. The rendition "stopped" gets a gap.
@@ -93,7 +94,7 @@ func (expiredWindow) ReadSegment(context.Context, cluster.ReplicaKey, uint64) (*
 }
 
 func TestAbandonedSubstituteIsAGap(t *testing.T) {
-	r := newReplica(New(Options{Window: expiredWindow{}}), testStream)
+	r := newReplica(New(Options{Network: new(peer.Network), Window: expiredWindow{}}), testStream)
 	renditions, _ := segment.NewRenditions([]segment.Rendition{{Name: "high", BitrateBps: 2}, {Name: "low", BitrateBps: 1}})
 	saved := makeSegment(2, 1)
 	saved.Renditions = renditions

@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/replica/replicapb"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // subscriber is another server that copies from this replica.
@@ -17,6 +18,8 @@ type subscriber struct {
 	// newestNumber is the newest segment that the subscriber holds or was sent.
 	newestNumber uint64
 	parts        partPosition
+	// openCopy is that of parts.number, once a part of it has been queued.
+	openCopy *segmentCopy
 	// minNeededNumber is the newest segment that was sent, and above all once the subscription has ended. The link's writer reads it.
 	minNeededNumber atomic.Uint64
 	// prefetchedNumbers were fetched at prefetchedAt because of needsPredecessors.
@@ -27,22 +30,51 @@ type subscriber struct {
 	nextBatchSequence uint64
 }
 
+// segmentCopy is the queued messages of one segment for one subscriber: its parts, if any, and the rest.
+type segmentCopy struct {
+	target *subscriber
+	number uint64
+	// expiresAt is nil until the segment is whole.
+	expiresAt atomic.Pointer[time.Time]
+	hasBegun  atomic.Bool
+}
+
+// checkExpiry reports whether the link's writer drops the next message. A subscriber that has left gets the segment from its new
+// source. Otherwise the first message decides for all, because the later ones rely on it.
+func (c *segmentCopy) checkExpiry() bool {
+	minNeededNumber := c.target.minNeededNumber.Load()
+	if minNeededNumber == math.MaxUint64 {
+		return true
+	}
+	if expiresAt := c.expiresAt.Load(); !c.hasBegun.Load() && c.number < minNeededNumber && expiresAt != nil && time.Now().After(*expiresAt) {
+		return true
+	}
+	c.hasBegun.Store(true)
+	return false
+}
+
 // sendNewSegment reports whether the subscriber lacked sent. It omits the parts that the subscriber has.
 func (s *subscriber) sendNewSegment(key cluster.ReplicaKey, sent *segment.Segment) bool {
 	if sent.Number <= s.newestNumber {
 		return false
 	}
 	s.newestNumber = sent.Number
+	queued, omittedCount := s.getCopy(sent.Number), 0
+	queued.expiresAt.Store(new(timing.GetLater(sent.SavedAt.Add(maxQueueTime), time.Now().Add(minQueueTime))))
 	s.minNeededNumber.Store(sent.Number)
 	if s.parts.number == sent.Number {
-		s.link.sendRemainder(key, sent, s.parts.count, nil)
-		return true
+		omittedCount = s.parts.count
 	}
-	queuedAt := time.Now()
-	s.link.sendRemainder(key, sent, 0, func() bool {
-		return sent.Number < s.minNeededNumber.Load() && time.Since(queuedAt) > maxQueueTime
-	})
+	s.link.sendRemainder(key, sent, omittedCount, queued.checkExpiry)
 	return true
+}
+
+// getCopy returns the segmentCopy that all messages of the segment number share.
+func (s *subscriber) getCopy(number uint64) *segmentCopy {
+	if s.openCopy != nil && s.openCopy.number == number {
+		return s.openCopy
+	}
+	return &segmentCopy{target: s, number: number}
 }
 
 // sendNewParts sends the parts of open, which may be nil, that the subscriber lacks.
@@ -54,12 +86,13 @@ func (s *subscriber) sendNewParts(key cluster.ReplicaKey, open *OpenSegment) {
 	if number > s.parts.number {
 		s.parts = partPosition{number: number}
 	}
+	s.openCopy = s.getCopy(number)
 	for ; s.parts.count < len(open.Parts); s.parts.count++ {
 		part := open.Parts[s.parts.count]
 		described := s.link.hub.clock.backdateSegment(&segment.Segment{Info: part.Segment, SavedAt: part.SavedAt})
 		header := encodeSegment(key, described, s.link.getAnchor())
 		header.Part = encodePart(part.PartInfo)
-		s.link.sendPayload(header, part.Body, nil)
+		s.link.sendPayload(header, part.Body, s.openCopy.checkExpiry)
 	}
 }
 

@@ -67,8 +67,14 @@ const (
 	maxTimeoutCount  = 4
 	// saturationExtension is the least extension while this server or its source lacks CPU time.
 	saturationExtension = silenceTimeout
-	// maxQueueTime drops a queued segment that has a successor, or whose subscription has ended. No live viewer may get it any more.
-	maxQueueTime     = timeouts.FreshnessBound
+	// sourceStatusRetention is how long a server counts as a late source, or as one that is on time. It spans several segments.
+	sourceStatusRetention = timeouts.FreshnessBound
+	// sourceTrialInterval spaces a server's changes to untried sources while most of its sources are late.
+	sourceTrialInterval = timeouts.SegmentDuration
+	// maxQueueTime, counted from the save, drops a queued segment that has a successor. Without it the subscriber's proof is too
+	// old to serve viewers, and it would delay the successor. A segment that is queued late, as after a source change, still has minQueueTime.
+	maxQueueTime     = timeouts.MaxProofAge
+	minQueueTime     = stallTimeout
 	sourceRetryDelay = 300 * time.Millisecond
 	failureRetention = 10 * time.Second
 )

@@ -8,6 +8,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/segment/segmenttest"
+	"bitlark.example/bitlark/internal/transport/peer"
 )
 
 func TestPartsThatOvertakeTheOpenSegmentFollowItsEnd(t *testing.T) {
@@ -66,7 +67,7 @@ func (lowRenditionWindow) ReadSegment(_ context.Context, key cluster.ReplicaKey,
 }
 
 func TestSegmentOutlastsTheAbandonmentOfItsNumberInTheDefaultRendition(t *testing.T) {
-	hub := New(Options{Window: lowRenditionWindow{}})
+	hub := New(Options{Network: new(peer.Network), Window: lowRenditionWindow{}})
 	if fetched, err := newReplica(hub, testStream).FetchRendition(t.Context(), "low", 4); err != nil || fetched.Number != 4 {
 		t.Errorf("FetchRendition() = %+v, %v; expected segment 4", fetched, err)
 	}

@@ -44,15 +44,18 @@ func (r *Replica) selectSource(now time.Time) {
 		return
 	}
 	r.upstream.expireFailures(now)
-	// A subscription would wait for the next dial, and then probably fail.
-	candidates := slices.DeleteFunc(r.listCandidates(), func(listed candidate) bool {
-		return r.hub.controlMessenger.IsRedialDelayed(listed.server)
-	})
-	selected, needsLookup := r.upstream.selectCandidate(candidates, now)
+	selected, needsLookup := r.upstream.selectCandidate(r.listDialableCandidates(), now)
 	if needsLookup {
 		r.refreshLocation(now)
 	}
 	r.setSource(selected, now)
+}
+
+// listDialableCandidates omits a server at which a subscription would wait for the next dial, and then probably fail.
+func (r *Replica) listDialableCandidates() []candidate {
+	return slices.DeleteFunc(r.listCandidates(), func(listed candidate) bool {
+		return r.hub.controlMessenger.IsRedialDelayed(listed.server)
+	})
 }
 
 func (r *Replica) refreshLocation(now time.Time) {
@@ -171,7 +174,12 @@ func (r *Replica) checkUpstream(now time.Time) {
 	case u.source == "":
 		r.selectSource(now)
 	default:
-		if reason := u.checkTimeouts(state, now); reason != "" {
+		if state.awaitsSegment && now.Sub(u.progressAt) > stallTimeout {
+			r.hub.sources.recordLateSegment(u.source, now)
+		}
+		if reason := u.checkTimeouts(state, now); reason == reasonStalled {
+			r.handleStall(now)
+		} else if reason != "" {
 			r.failSource(u.source, reason, now)
 		}
 	}

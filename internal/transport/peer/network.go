@@ -54,6 +54,7 @@ type Network struct {
 	traffic       trafficTable
 	monitor       *monitor
 	unsentBytes   atomic.Int64 // The sum of all sessions.
+	unsentLimits  sync.Map     // Protocol to the maxBytes of LimitUnsentBytes.
 
 	mu        sync.Mutex // Guards the fields below.
 	listeners map[string]*protocolListener
@@ -82,6 +83,7 @@ func (n *Network) Dial(ctx context.Context, to cluster.NodeID, protocol string) 
 	if err != nil {
 		return nil, fmt.Errorf("dial node %q: %w", to, err)
 	}
+	n.applyUnsentLimit(connection, protocol)
 	connection = congestion.GuardConnection(connection, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
@@ -147,8 +149,8 @@ func (n *Network) Run(ctx context.Context) error {
 	}
 }
 
-func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
-	connection = congestion.GuardConnection(connection, n.options.CongestionControl)
+func (n *Network) acceptConnection(ctx context.Context, socket net.Conn) {
+	connection := congestion.GuardConnection(socket, n.options.CongestionControl)
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
 	secured := connection
 	if n.options.TLS != nil {
@@ -159,6 +161,7 @@ func (n *Network) acceptConnection(ctx context.Context, connection net.Conn) {
 		return
 	}
 	if err == nil {
+		n.applyUnsentLimit(socket, received.protocol)
 		err = n.getListener(received.protocol).deliverConnection(ctx, &Conn{Conn: secured, Peer: received.from, network: n, protocol: received.protocol})
 	}
 	if err != nil {
