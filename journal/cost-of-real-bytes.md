@@ -24,6 +24,9 @@ A Monte Carlo model of the draws gives 1.3% of redirects for the measured loads,
 
 ## A limit of unsent bytes
 
+**Undone; it is commit 1c0ef904.** An independent, model-run test of delivery found that viewers of a full server of 200 Mbit/s, with 6.6 Mbit/s for a stream of 6, skipped segments without any fault:
+10 and 13 gaps, against none before it. Other mixes had 0.3 to 0.8 s more median lag. The measurements below had only fast viewers. Two quiet runs with it had a `peer-raid` p99 of 282 and 286 ms, against 316 and 311 at 03ac1ae5.
+
 A body took all of its grants in 35 ms, and then left its socket at the viewer's rate for 120. So the queue's pause for a copy or a first segment came too late.
 With `TCP_NOTSENT_LOWAT` of 1 ms of the link, the grants follow the viewer's rate. [An earlier trial](remaining-join-targets.md#haproxy-over-nginx) had dropped that, because it looked only at the p99.
 

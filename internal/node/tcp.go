@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"bitlark.example/bitlark/internal/config"
-	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/host"
 	"bitlark.example/bitlark/internal/transport/congestion"
 )
@@ -16,15 +15,12 @@ type tcpSettings struct {
 	congestionControl string
 	// congestionControlErr is why the kernel refuses congestionControl.
 	congestionControlErr error
-	// maxUnsentBytes is the result of egress.ComputeMaxUnsentBytes.
-	maxUnsentBytes int
 }
 
 // configureTCP sets s.tcp and registers its metrics. It reports nothing for a listener on loopback, which loses no packets
 // and uses no default route.
 func (s *server) configureTCP(settings config.Server) {
 	s.tcp.congestionControl = settings.CongestionControl
-	s.tcp.maxUnsentBytes = egress.ComputeMaxUnsentBytes(s.self.CapacityBps)
 	readInitialWindow := func() float64 { return 0 }
 	if listen, _ := netip.ParseAddrPort(settings.Listen); !listen.Addr().IsLoopback() {
 		readInitialWindow = host.NewInitialWindowReader()
@@ -39,11 +35,7 @@ func (s *server) configureTCP(settings config.Server) {
 // applyTo sets what a connection needs before its first packet. Its algorithm depends on the round trip of its handshake.
 func (t tcpSettings) applyTo(listener net.Listener) {
 	socket, isSocket := listener.(syscall.Conn)
-	if !isSocket {
-		return
-	}
-	congestion.LimitUnsentBytes(socket, t.maxUnsentBytes)
-	if t.congestionControl == congestion.DefaultAlgorithm && t.congestionControlErr == nil {
+	if isSocket && t.congestionControl == congestion.DefaultAlgorithm && t.congestionControlErr == nil {
 		congestion.ShortenTailLossRecovery(socket)
 	}
 }

@@ -21,7 +21,4 @@
 // and repair is what viewers and copies leave of those 98%, from 1 to 20%. While a repair waits, fetches get at most
 // 10%. A repair keeps to its reservation while viewers wait, and otherwise to 1.6 times that, or 25 MB/s if that is
 // more.
-//
-// A grant covers 2 ms of the link. On a small link the sockets accept only as much (ComputeMaxUnsentBytes), so a body
-// gets its grants at its viewer's rate, and yields to a copy or a first segment within milliseconds.
 package egress
