@@ -58,6 +58,9 @@ Every simulation runs the skipped steps anyway, and fails if they change the str
 
 ### Observers
 
+**Undone; it is commit 10bb2a48,** so a save has its 8.2 writes again. An independent, model-run test of saves killed both holders and restarted the servers of the two other regions.
+The retry of the last upload got 503 for over 41 s in 2 of 2 runs, and 200 before the change. Two writes are not worth that.
+
 An [assignment](upload-observers.md) is needed only when both holders are lost. It went to the owner's region and the three nearest, of which one usually has the backup.
 Four faults lost it: those four regions. It now omits the regions and failure domains of the holders if the holders and the other observers still span four. So it still takes four faults: both holders and two regions.
 **Two of those faults may now be single hosts.** The retry of the last upload then gets 503 `broadcast-interrupted` until a holder returns. A cluster of up to three regions keeps all observers.

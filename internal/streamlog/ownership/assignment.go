@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The holders and the observers of an epoch are in observerRegionCount regions, if the cluster has that many.
+	// An owner has one observer in each of observerRegionCount regions: its own and the nearest.
 	observerRegionCount = 4
 	// A query covers more regions and servers, because others may have returned since the assignment.
 	queriedRegionCount      = 6
@@ -38,28 +38,9 @@ type observerCache struct {
 	ids    []cluster.NodeID
 }
 
-// selectObservers returns one server in the owner's region and in each of the nearest. An assignment is needed only after the
-// loss of both holders. So it omits the servers that can fail with a holder, if the others and the holders are in
-// observerRegionCount regions and failure domains. The loss of an assignment then needs as many faults as with all of them.
+// selectObservers returns one server in the owner's region and in each of the nearest.
 func selectObservers(roster *cluster.Roster, ownerID, backupID cluster.NodeID) []cluster.NodeID {
-	candidates := listObservers(roster, ownerID, backupID, observerRegionCount, 1)
-	regions, domains := make(map[string]bool), make(map[string]bool)
-	owner, _ := roster.GetMember(ownerID)
-	getDomain := selectDomainFunction(roster, owner)
-	var independent []cluster.NodeID
-	for index, id := range slices.Concat([]cluster.NodeID{ownerID, backupID}, candidates) {
-		member, found := roster.GetMember(id)
-		if isCandidate := index >= 2; !found || isCandidate && (member.Draining || regions[member.Region] || domains[getDomain(member)]) {
-			continue
-		} else if isCandidate {
-			independent = append(independent, id)
-		}
-		regions[member.Region], domains[getDomain(member)] = true, true
-		if min(len(regions), len(domains)) == observerRegionCount {
-			return independent
-		}
-	}
-	return candidates
+	return listObservers(roster, ownerID, backupID, observerRegionCount, 1)
 }
 
 // listObservers returns serversPerRegion running servers in each of the regionCount regions nearest

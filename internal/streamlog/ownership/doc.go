@@ -154,9 +154,9 @@
 //   - A join gets 503 until a new broadcast has a whole segment. Once the range is resolved it is served, or gets 404
 //     if the range has expired.
 //
-// Before it writes a whole segment, the owner sends its number and digest to observers, which keep them in memory for
-// assignmentLifetime (assignment.go). With the holders, they span observerRegionCount regions. That is the last assigned
-// upload. Parts and renditions have no observers.
+// Before it writes a whole segment, the owner sends its number and digest to observers in observerRegionCount regions,
+// which keep them in memory for assignmentLifetime (assignment.go). That is the last assigned upload. Parts and
+// renditions have no observers.
 //
 // # Freshness proofs
 //
