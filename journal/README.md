@@ -89,6 +89,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [late-reports](late-reports.md): Late reports are no evidence of missing capacity
 - [late-saves](late-saves.md): Saves on an oversubscribed link
 - [leads-of-61c0118](leads-of-61c0118.md): Four leads on placement and delivery at 61c0118
+- [limits-of-one-core](limits-of-one-core.md): The limits of one core
 - [link-emulation](link-emulation.md): Link emulation
 - [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
 - [load-generator](load-generator.md): The load generator
@@ -96,6 +97,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [loss-of-16-packets](loss-of-16-packets.md): A loss that the continuity counter hides
 - [lossy-upload-routes](lossy-upload-routes.md): Parts behind a proxy that keeps choosing a paused node
 - [low-latency-hls](low-latency-hls.md): Low-Latency HLS
+- [lower-costs](lower-costs.md): Halving the costs
 - [manual-by-reader](manual-by-reader.md): Which facts stand in the manual
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
@@ -317,6 +319,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
 - [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
 - [bug-lost-http2-connection](bug-lost-http2-connection.md): Retries kept using a lost HTTP/2 connection
+- [bug-lost-peer-connection-noticed-late](bug-lost-peer-connection-noticed-late.md): The loss of one connection with a peer was noticed late or never
 - [bug-lost-route-after-a-rollback](bug-lost-route-after-a-rollback.md): A route from a lost history kept a stream at 503
 - [bug-media-parser-cost](bug-media-parser-cost.md): A small upload exhausted a server's memory or a core
 - [bug-metadata-exit-status](bug-metadata-exit-status.md): A metadata node sometimes exited with 1 after SIGTERM
@@ -410,9 +413,11 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-slow-etcd-started-no-broadcast](bug-slow-etcd-started-no-broadcast.md): No broadcast started if each call to etcd took over 3 s
 - [bug-slow-inbound-link](bug-slow-inbound-link.md): A server with a slow inbound link refused its viewers
 - [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
+- [bug-slow-server-gets-new-broadcasts](bug-slow-server-gets-new-broadcasts.md): A slow server got new broadcasts
 - [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
 - [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
 - [bug-source-change-waits-for-a-redial](bug-source-change-waits-for-a-redial.md): A source change waited for the redial of a dead server
+- [bug-source-changes-sustain-full-link](bug-source-changes-sustain-full-link.md): Source changes kept a server's inbound link full
 - [bug-spliced-renditions](bug-spliced-renditions.md): A viewer could join the bytes of two renditions
 - [bug-srt-pacing-blocks-acknowledgements](bug-srt-pacing-blocks-acknowledgements.md): Pacing blocked the acknowledgements of SRT
 - [bug-srt-timeout-ends-broadcast](bug-srt-timeout-ends-broadcast.md): A broken SRT link ended the broadcast

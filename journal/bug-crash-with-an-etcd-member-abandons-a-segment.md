@@ -27,6 +27,9 @@ An older connection shows a member that has kept running, unless it leads to a p
 
 - A partition looks like the crash of the other side. So a holder that is partitioned across an undetected rollback can reuse numbers if it has an open segment, or keeps its connection to a proxy. So can a paused one with both. The last release did so in all cases.
   `TestPartitionedHolderOfAnOpenSegmentReusesNoNumberAfterARollback` is an expected failure.
+- A connection to a member in a minority proves nothing. An independent, model-run test of saves listed only each region's own member, partitioned the owner's region, and after the takeover returned one other member with an old disk.
+  A number was reused between segments in 2 of 2 runs, as with the last release. With all members listed, it jumped. This case has no test of its own.
+- By reading, `HandleResume` does not count a suspension of the machine as a pause.
 - The last row loses the open segment also without a rollback. `TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart` is an expected failure.
 - A survivor whose only endpoint led to the crashed member jumps between segments, which loses nothing.
 

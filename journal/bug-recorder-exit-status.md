@@ -24,5 +24,5 @@ That includes the marker of numbers without content in the rendition, once they 
 
 A later independent, model-run test killed a recorder that waited for its first broadcast, and restarted it after the window. It exited with 0 with 0 of 5 segments, because it had written no file, and so took the archive for new.
 
-A waiting recorder now writes an index without recordings, with the time of its latest proof that nothing is missing, once a minute. Without that time, each restart before a first broadcast would fail.
+A waiting recorder now writes an index without recordings, with the time of its latest proof that nothing is missing, every 30 s. At first that was a minute, and a further test found false gaps after restarts of 230 s. Without that time, each restart before a first broadcast would fail.
 A clock that differs between two recorders moves the limit of 285 s by that difference. Test: `TestRestartedRecorderOfAnArchiveWithoutEntriesFailsOnlyIfSegmentsMayHaveExpired`.

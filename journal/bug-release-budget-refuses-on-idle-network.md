@@ -22,3 +22,6 @@ The budget itself is unchanged, and the rule is off behind a queue and without C
 since the stream's other replicas are probably stale too. So are those of a holder that is cut off from its partner, but not from the directory nodes.
 
 **Tests.** `TestServerWithoutSourcesRedirectsItsViewersOnAnIdleNetwork` and `TestOnlyAReplicaThatHearsNoSourceHasLostThem`. The former sent all requests after 4.5 s. Its viewers now poll throughout, as real ones do.
+
+**A regression that remains.** An independent, model-run test of delivery paused both holders for 3.3 to 3.8 s. The viewers then leave for servers that have no source either: up to 158 of 250 got 503 and skipped, with refusals in 3 of 5 runs.
+Before, they stayed and got no refusal. The fix stays, because this needs two faults and the earlier bug only one. It has no test.

@@ -72,3 +72,13 @@ func TestRestartedRecorderOfAnArchiveWithoutEntriesFailsOnlyIfSegmentsMayHaveExp
 		f.checkArchive("101-110")
 	})
 }
+
+func TestWaitingRecorderOutlastsARestartOfFourMinutes(t *testing.T) {
+	for waitDuration := 8 * time.Second; waitDuration < 70*time.Second; waitDuration += 10 * time.Second {
+		runWithFixture(t, waitDuration.String(), func(f *fixture) {
+			f.runRecorder(waitDuration, "")
+			time.Sleep(4 * time.Minute)
+			f.runRecorder(time.Minute, "")
+		})
+	}
+}

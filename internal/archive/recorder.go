@@ -20,8 +20,8 @@ const (
 	pollInterval = 2 * time.Second
 	// stopTimeout bounds the work after the end of the context of RecordStream.
 	stopTimeout = 10 * time.Second
-	// idleWriteInterval separates the writes of an index without recordings.
-	idleWriteInterval = time.Minute
+	// idleWriteInterval separates the writes of an index without recordings. With a restart of 4 minutes, it must stay below maxPollGap.
+	idleWriteInterval = 30 * time.Second
 	// maxReportedGapCount bounds the gaps that an error names.
 	maxReportedGapCount = 10
 )

@@ -120,7 +120,7 @@ func (co *coordinator) suspectsLostEpoch(next metadata.StreamRecord) bool {
 		return false
 	}
 	wasPaused := confirmedAt.Before(s.node.pauseEndedAt)
-	// A connection that has outlasted the raise excludes a rollback, unless it leads to a proxy.
+	// A connection that has outlasted the raise excludes a rollback, unless it leads to a proxy or to a member in a minority.
 	hasReconnected := state.ConnectedSince.IsZero() || state.ConnectedSince.After(confirmedAt)
 	if continuesOpenSegment(next) {
 		return wasPaused && hasReconnected
