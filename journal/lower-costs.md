@@ -7,7 +7,7 @@ The commits before and after them run `full-scale-host-lost` at scale 0.1 at the
 
 ## Result
 
-**The target, half of 03ac1ae5's CPU time and packets, is missed for all three operations.** A server's mix of work takes 0.82 of the CPU time. Each area's entry has its options and the gain of each change:
+**The target, half of 03ac1ae5's CPU time and packets, is missed for all three operations.** A server's mix of work takes 0.86 of the CPU time. Each area's entry has its options and the gain of each change:
 [deliveries](cost-of-a-delivery.md), [saves](cost-of-a-save.md), [replicas](cost-of-replicas.md), [the fleet](cost-of-the-fleet.md), [the runtime and the lab](cost-of-the-runtime.md), and [real bytes](cost-of-real-bytes.md).
 
 ### One machine
@@ -22,11 +22,33 @@ Five workloads give the servers' whole CPU time and all TCP packets, less those 
 | Copy, with 2 s of its replica's upkeep | 463, 452, 435 | 334, 299, 302 | 0.67 | 6 | 2.86, 2.76, 2.69 | 1.96, 2.11, 1.99 | 1.5 |
 | The mix, for each delivery | 192, 193, 183 | 166, 155, 157 | 0.82 | | 3.70, 3.72, 3.72 | 3.65, 3.66, 3.65 | |
 
+Tests then showed that three of the gains had cost robustness: [two observers](cost-of-a-save.md#observers), [fewer heartbeats](bug-lost-peer-connection-noticed-late.md), and [shared answers](cost-of-the-fleet.md#wrong-guesses).
+The last was undone before that table, and the other two after it. So these are the final figures, by the same method. The hypervisor took 2.6 cores in the first run of 83046b32, and at most 0.2 in the others.
+
+| | 03ac1ae5, µs | 83046b32 | Ratio of the medians | Packets before | After |
+|---|---|---|---|---|---|
+| Delivery | 87, 81, 87 | 91, 76, 77 | **0.89** | 3.04, 3.03, 3.04 | 3.03, 3.05, 3.02 |
+| Save | 3,087, 2,808, 3,027 | 3,094, 2,481, 2,485 | **0.82** | 19.8, 19.4, 19.8 | 18.6, 19.7, 18.3 |
+| Copy | 454, 453, 450 | 371, 323, 318 | **0.71** | 2.48, 2.72, 2.71 | 2.01, 1.97, 2.13 |
+| The mix | 187, 181, 188 | 190, 157, 160 | **0.86** | 3.71, 3.72, 3.72 | 3.65, 3.65, 3.66 |
+
 **Half of a delivery's packets, 1.5, lies below the floor** of one request and one response. Half of a copy's, 1.4, is just below the trivial program's.
 
 A first comparison, at 9be601c1, gave 79, 79 and 75 µs for a delivery, 2,287, 2,210 and 2,166 for a save, and 323, 330 and 312 for a copy. Its 03ac1ae5 had 83, 79 and 90; 2,953, 2,814 and 3,166; and 480, 458 and 496.
 It seemed to halve a copy's packets, from 4.3 to 2.1, but two thirds of that was the emulator, which had stopped to split a message into two writes.
 The later changes, huge pages among them, are not visible beyond the noise between the two comparisons.
+
+### Guards
+
+`raid-click` at scale 0.02, in turn. Each cell is the raid's join p99 in ms, and in parentheses the cores that the hypervisor took. The machine was often disturbed, so only runs with 0 compare the code.
+
+| Build | Its runs | 03ac1ae5 | A server's cores: new; old |
+|---|---|---|---|
+| ea2907cf | 532 (6.7; invalid), 215 (2.4), 343 (3.8) | 520 (9.7; invalid), 224 (2.6), 428 (2.8) | 0.25 to 0.29; 0.31 to 0.36 |
+| b52542ed | 348 (11), 216 (0), 215 (0) | Unserved (14; invalid), 8,288 (9.7; invalid), 217 (0) | 0.23 to 0.31; 0.30 to 0.43 |
+
+The new builds had no violation, and the two worst runs of 03ac1ae5 had 15,320 and 3,905. In the undisturbed runs on real TCP with 1% loss, the join p99 was 445 and 427, against 430 and 421 (limit 450).
+The real-byte `mix` took 3.44, 3.47 and 3.51 cores at ea2907cf, against 4.45 (disturbed), 3.69 and 3.17: no gain.
 
 ### A tenth of the scale
 
