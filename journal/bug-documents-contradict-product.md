@@ -21,3 +21,24 @@
 
 Keeping a connection in the state "new" until its headers are complete would have needed no timer. It was rejected, because a stopping node closes such
 connections, and so would lose an upload that has just arrived. The cost is one timer for each connection that starts with an upload or a long request.
+
+## At 03ac1ae5
+
+A second independent, model-run comparison found 14 pairs of statements that disagreed. Most had left out a condition that another page stated.
+
+| Subject | What holds |
+|---|---|
+| A takedown's 204 | Servers stop within 6 s of it. The changelog said that they had stopped |
+| Clocks | Numbers derive from the wall clock at a restore and at a cold start of etcd |
+| Admitted viewers | None is dropped for a new viewer. A late repair can displace them, because saved data outranks viewers |
+| Retries | An upload keeps its number within its window. A later retry gets 409, and an ID that 256 later broadcasts have displaced is a new broadcast |
+| What needs etcd | Also a broadcast's end and a drain |
+| Waiting for etcd | No save or join of a running broadcast does. A key's first check and the join of an offline stream do |
+| The open segment | A restart of both holders abandons it, like their loss |
+| Votes | A removal or a restart can replace them, but two reboots do not |
+| Renditions | No save waits for another rendition. The ingress and the start of an ffmpeg run do |
+| The target duration | It falls only in the case that the fault model names |
+| Idle slots | The slot expires after 10 s, and its capacity can stay reserved until its token expires |
+| Alerts | The three of the ingress had no advice. `TestMonitoringPageNamesEveryAlert` |
+| The simulator's floor | 51 and 156 ms. The 166 ms belonged to an initial window of 32 |
+| A key's length | 32 letters. The example had 26 |

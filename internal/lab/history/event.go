@@ -3,6 +3,15 @@
 //
 // Each load process feeds a Recorder, whose memory grows with the number of segments and live
 // viewers, not with the number of exchanges. A Checker merges the summaries of all processes.
+//
+// These inputs affect the verdict:
+//   - For a broadcast that opens during a fault, the holders of its first epoch stand for the snapshot.
+//   - If the snapshot lacks a stream, or has it without some region, a failure that the fault would excuse for a touched stream
+//     is undecided, and makes the run invalid.
+//   - A changed delay between two regions is upstream of each replica that depends on a server in them.
+//   - A run of refusals for capacity is checked as a whole once it has lasted 6 s, except its first and last second.
+//   - Clock error between load hosts relaxes each bound by that much, for streams whose clients run in several processes.
+//     Merging rounds by up to 20 ms more, and fault times to seconds.
 package history
 
 import (
