@@ -77,6 +77,7 @@ func (s *Service) BlockReload(
 		return
 	}
 	s.ExtendSlot(claims, timeouts.SlotLease)
+	blocked.pinConnection(ctx)
 	deadline = timing.GetEarlier(deadline, time.Now().Add(timeouts.HoldTime))
 	reload := &blockedReload{
 		scheduler: s.options.Scheduler, slot: blocked, source: source, awaited: awaited, deadline: deadline, respond: respond,

@@ -108,6 +108,7 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 			return err
 		}
 	}
+	s.slot.pinConnection(httpRequest.Context())
 	err := s.followRendition(httpRequest.Context())
 	if err != nil {
 		s.Close()

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"context"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/raid"
 	"bitlark.example/bitlark/internal/delivery/selection"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 // slot is the reservation of one viewer for one stream. A channel switch that succeeds replaces it.
@@ -45,6 +47,7 @@ type slot struct {
 	// isShed is true once the link cannot carry the viewer after a rise above grantedBps.
 	isShed    bool
 	isRemoved bool
+	pins      httpserver.ConnectionPins
 	// isLinked is true while the slot is in audience.slots.
 	isLinked bool
 	// hasVideo is true once a whole segment or part of the stream has been sent to the viewer.
@@ -133,6 +136,21 @@ func (s *slot) applyUpdate(update func(*slot)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	update(s)
+}
+
+// pinConnection keeps newcomers from replacing the connection of the request with ctx, until the slot's removal.
+func (s *slot) pinConnection(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isRemoved {
+		s.pins.PinConnection(ctx)
+	}
+}
+
+// markRemoved requires s.mu.
+func (s *slot) markRemoved() {
+	s.isRemoved = true
+	s.pins.ReleaseConnections()
 }
 
 // isValid is false after the slot's removal, and once it is shed.

@@ -41,7 +41,7 @@ func (t *slotTable) cancelSwitch(current *slot) {
 		return
 	}
 	canceled.applyUpdate(func(canceled *slot) {
-		canceled.isRemoved = true
+		canceled.markRemoved()
 		if canceled.history.GetHighestNumber() > 0 {
 			current.history.MergeCredit(canceled.history)
 		}

@@ -180,7 +180,7 @@ func (t *slotTable) removeSlot(removed *slot) {
 }
 
 func (t *slotTable) unlinkSlot(removed *slot) {
-	removed.isRemoved = true
+	removed.markRemoved()
 	watched := t.newWatchTimeSum(time.Now(), removed.stream)
 	t.countWatchTime(&watched, removed)
 	watched.flushSum()

@@ -51,7 +51,7 @@ func (p *DirectoryProcess) RunDirectory(ctx context.Context, settings config.Dir
 	service = directory.New(directory.Options{
 		Self: m.self, Network: m.network, Metadata: revoker, Policy: m.Policy(m.self), Signer: m.signer,
 		ReportFetch: fetchReporter.ReportFetch, ResolveRegion: files.addresses.GetRegion, Uploads: m.uploads, Latest: &p.latestService,
-		MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
+		GetClientAddress: m.addresses.GetAddress, MaxSegmentBytes: settings.MaxSegmentBytes, Logger: m.Logger, Metrics: m.Metrics,
 	})
 	leases := access.NewLeases(nil)
 	m.addServices(func(ctx context.Context) error { leases.RenewFromEtcd(ctx, m.metadata.ConfirmAccessPolicy); return nil })

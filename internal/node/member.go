@@ -19,6 +19,7 @@ import (
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/transport/clientaddress"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 	"bitlark.example/bitlark/internal/transport/peer"
 )
@@ -35,6 +36,7 @@ type member struct {
 	traffic  *trafficMeter
 
 	requests    *requestServers
+	addresses   *clientaddress.Resolver
 	connections *httpserver.ConnectionTable
 	cpuQueue    *cpu.Queue
 	cpuMonitor  *cpu.Monitor
@@ -110,7 +112,10 @@ func newMember(ctx context.Context, own identity, settings config.Node, environm
 	if own.role == cluster.RoleServer {
 		minIdleTime = timeouts.SlotLease // Until then the connection may be an admitted viewer's.
 	}
-	if m.connections, err = httpserver.NewConnectionTable(minIdleTime); err != nil {
+	if m.addresses, err = clientaddress.NewResolver(settings.TrustedProxies, nil); err != nil {
+		return nil, err
+	}
+	if m.connections, err = httpserver.NewConnectionTable(minIdleTime, m.addresses.IsTrustedProxy); err != nil {
 		return nil, err
 	}
 	if err := m.checkListenAddresses(ctx); err != nil {

@@ -28,7 +28,6 @@ import (
 	"bitlark.example/bitlark/internal/streamlog"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
-	"bitlark.example/bitlark/internal/transport/clientaddress"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 	"bitlark.example/bitlark/internal/usage"
@@ -100,10 +99,6 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 }
 
 func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (http.Handler, error) {
-	addresses, err := clientaddress.NewResolver(settings.TrustedProxies, nil)
-	if err != nil {
-		return nil, err
-	}
 	scheduler := egress.New(egress.Options{
 		CapacityBps: s.self.CapacityBps, FairShare: s.FairShare, MaxRandomDelay: s.MaxRandomDelay, CPUQueue: s.cpuQueue, Metrics: s.Metrics,
 	})
@@ -140,7 +135,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		StoppedBootIDs: s.recordBoot(settings.DataDir),
 		HeldStreams:    heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
 		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
-		UploadBudget: uploadBudget, Uploads: s.uploads, Usage: meter, GetClientAddress: addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
+		UploadBudget: uploadBudget, Uploads: s.uploads, Usage: meter, GetClientAddress: s.addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -161,7 +156,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
 		Serving:              s.serving,
 		MayContinueResponse:  guard.MayContinueResponse,
-		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: addresses.GetAddress,
+		MaxSlotsPerAddress:   settings.MaxSlotsPerAddress, GetClientAddress: s.addresses.GetAddress,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	if err := s.keepRestartReserve(settings.DataDir); err != nil {

@@ -30,6 +30,7 @@ import (
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
 	"bitlark.example/bitlark/internal/transport/httpserver"
+	"bitlark.example/bitlark/internal/transport/clientaddress"
 	"bitlark.example/bitlark/internal/transport/peer"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -340,7 +341,7 @@ func (f *fixture) startDirectory(member cluster.Member, network *peer.Network) {
 	node := directoryNode{mux: accesstest.NewMux(), Service: directory.New(directory.Options{
 		Self: member, Network: network, Metadata: f.metadata, Policy: placement.NewPolicy(member, placement.DefaultSettings()),
 		ReportFetch: func(_ string, number uint64, _ error) { f.refusedNumber.Store(number) },
-		Signer:      f.signer, MaxSegmentBytes: maxSegmentBytes,
+		Signer:      f.signer, MaxSegmentBytes: maxSegmentBytes, GetClientAddress: new(clientaddress.Resolver).GetAddress,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})}
 	node.RegisterRoutes(node.mux)

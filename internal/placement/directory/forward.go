@@ -11,9 +11,8 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/transport/fairshare"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 	"bitlark.example/bitlark/internal/transport/requestbody"
 )
@@ -24,11 +23,15 @@ const HTTPProtocol = "http"
 const (
 	// maxForwardedRequests bounds the concurrent uploads, and separately the playback requests.
 	maxForwardedRequests = 4096
+	// revocationTimeout is how long a request that has lost its slot can take to end, before its connection is closed.
+	revocationTimeout = time.Second
 	// bodyTimeout bounds the transfer of a response body to the client.
 	bodyTimeout = 30 * time.Second
 	// keyCheckTimeout bounds the early check of a stream key. The server decides if it times out.
 	keyCheckTimeout = 300 * time.Millisecond
 )
+
+var errNoSlot = fmt.Errorf("directory node is already forwarding %d such requests", maxForwardedRequests)
 
 // forwarder passes requests that only a server can answer to a healthy server.
 type forwarder struct {
@@ -36,7 +39,7 @@ type forwarder struct {
 	transport *http.Transport
 	bodies    *requestbody.Reader
 	// Playback needs no key, so it must not be able to take the slots of uploads.
-	playbackSlots, uploadSlots *semaphore.Weighted
+	playbackSlots, uploadSlots *fairshare.Pool
 	startRefusals              startRefusals
 }
 
@@ -45,15 +48,15 @@ func newForwarder(service *Service) *forwarder {
 		Service:       service,
 		transport:     service.options.Network.NewHTTPTransport(HTTPProtocol),
 		bodies:        requestbody.NewReader(service.options.Metadata, keyCheckTimeout, service.options.MaxSegmentBytes, requestbody.NewBudget(service.options.MaxSegmentBytes)),
-		playbackSlots: semaphore.NewWeighted(maxForwardedRequests),
-		uploadSlots:   semaphore.NewWeighted(maxForwardedRequests),
+		playbackSlots: fairshare.NewPool(maxForwardedRequests),
+		uploadSlots:   fairshare.NewPool(maxForwardedRequests),
 	}
 }
 
 // handlePlayback forwards a window fetch or a leave, which any server can answer.
 func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Request) {
 	request = httpserver.AllowHalfClose(request)
-	err := useSlot(f.playbackSlots, request, func(stream string) error {
+	err := f.useSlot(f.playbackSlots, request, func(request *http.Request, stream string) error {
 		if err := f.checkNotTakenDown(stream, request.PathValue("number")); err != nil {
 			return err
 		}
@@ -72,12 +75,9 @@ func (f *forwarder) handlePlayback(writer http.ResponseWriter, request *http.Req
 // because ffmpeg closes its socket right after the body.
 func (f *forwarder) handleUpload(response http.ResponseWriter, request *http.Request) {
 	writer := &refusableWriter{ResponseWriter: response}
-	// ReverseProxy would watch the client's connection if the context could not be canceled.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
-	defer cancel()
-	request = request.Clone(ctx)
+	request = request.Clone(context.WithoutCancel(request.Context()))
 	request.Header.Set(api.HeaderRequestID, strconv.FormatUint(rand.Uint64(), 10))
-	err := useSlot(f.uploadSlots, request, func(stream string) error {
+	err := f.useSlot(f.uploadSlots, request, func(request *http.Request, stream string) error {
 		if request.PathValue("file") == "" {
 			return f.bodies.UseBody(writer, request, stream, api.GetBearerToken(request.Header), func(body []byte) error {
 				return f.forwardRequest(writer, request, stream, body)
@@ -97,17 +97,33 @@ func (f *forwarder) handleUpload(response http.ResponseWriter, request *http.Req
 	}
 }
 
-// useSlot calls use with the stream of request while it holds one of slots.
-func useSlot(slots *semaphore.Weighted, request *http.Request, use func(stream string) error) error {
+// useSlot calls use with the stream of request while it holds one of slots. The context of use's request ends if another
+// client gets the slot.
+func (f *forwarder) useSlot(slots *fairshare.Pool, request *http.Request, use func(request *http.Request, stream string) error) error {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return err
 	}
-	if !slots.TryAcquire(1) {
-		return fmt.Errorf("directory node is already forwarding %d such requests", maxForwardedRequests)
+	var client fairshare.Client
+	if f.options.GetClientAddress != nil {
+		client = fairshare.NewAddressClient(f.options.GetClientAddress(request))
 	}
-	defer slots.Release(1)
-	return use(stream)
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	stopAbort := func() bool { return false }
+	defer func() { stopAbort() }()
+	release := slots.AcquireSlot(client, func() {
+		cancel(errNoSlot)
+		stopAbort = time.AfterFunc(revocationTimeout, func() { httpserver.AbortRequest(ctx) }).Stop // No context ends a blocked read or write.
+	})
+	if release == nil {
+		return errNoSlot
+	}
+	defer release()
+	if err = use(request.WithContext(ctx), stream); err != nil && errors.Is(context.Cause(ctx), errNoSlot) {
+		return errNoSlot
+	}
+	return err
 }
 
 // forwardRequest returns an error only if it has written nothing.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,8 @@ type Options struct {
 	// ResolveRegion returns the region of a client's address, or "" if it is unknown. It is used
 	// for requests without a region parameter, and may be nil.
 	ResolveRegion func(*http.Request) string
+	// GetClientAddress may be nil. No client then loses a slot of forwarded requests to another.
+	GetClientAddress func(*http.Request) netip.Addr
 	// MaxSegmentBytes limits the body of a forwarded upload.
 	MaxSegmentBytes int
 	Uploads         *health.Tracker

@@ -61,6 +61,9 @@ func (r *Resolver) GetAddress(request *http.Request) netip.Addr {
 	return address
 }
 
+// IsTrustedProxy reports whether address is that of a trusted proxy.
+func (r *Resolver) IsTrustedProxy(address netip.Addr) bool { return r.trustedProxies.Contains(address) }
+
 // GetRegion returns the region of the longest prefix that contains the client's address, or "".
 func (r *Resolver) GetRegion(request *http.Request) string {
 	if r.regions.Size() == 0 {

@@ -31,6 +31,7 @@ type connection struct {
 	nextInQueue *connection
 	bodyWatch   bodyWatch
 	entry       tableEntry
+	share       shareEntry
 	closeOnce   sync.Once
 	isUploading atomic.Bool // The handler of a PUT or POST request is running.
 
@@ -61,6 +62,7 @@ func IsFirstRequest(ctx context.Context) bool {
 
 func (s *server) newConnection(socket net.Conn) *connection {
 	c := &connection{server: s, socket: socket, acceptedAt: time.Now()}
+	c.share.client = s.Connections.identifyClient(socket)
 	c.bodyWatch.sender, c.bodyWatch.connection = getSender(socket), c
 	if s.TLSConfig != nil {
 		c.Conn = newTLSConn(c)

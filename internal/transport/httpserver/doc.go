@@ -22,8 +22,10 @@
 // listener has its own backlog, and no limit on handshakes.
 //
 // At 7/8 of the limit of open files, a new connection replaces the one that has been idle for longest, which on a
-// server must be 10 s. Otherwise it replaces the oldest that has sent no request, which may be itself. A running
-// request is never interrupted. A server gets no redirects while under 1/32 of its connections are free or that idle.
+// server must be 10 s. Otherwise it replaces one of the client that exceeds its allowance by most (package fairshare), even
+// in a request, or else the oldest that has sent no request. Either may be itself. The connections of admitted viewers and of trusted
+// proxies count against no client, and those of uploads against their stream. A server gets no redirects while under 1/32 of its
+// connections are free or replaceable.
 //
 // The write of a live body may take 15 s, and that of a window body 60 s. At shutdown, running requests get 3 s.
 package httpserver

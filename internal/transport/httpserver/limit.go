@@ -1,14 +1,17 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/fairshare"
 )
 
 const (
@@ -30,14 +33,18 @@ const (
 )
 
 // ConnectionTable bounds the connections of one listener. At the limit a new connection replaces
-// the one that has been idle for longest, or else the oldest that has sent no request.
+// the one that has been idle for longest, or one of the client with the largest share, or else the oldest that has sent no request.
 type ConnectionTable struct {
 	maxCount    int
 	minIdleTime time.Duration
+	// isTrustedProxy may be nil.
+	isTrustedProxy func(netip.Addr) bool
 
-	mu         sync.Mutex // Guards the fields below, and the table entry of each connection.
-	byState    [stateClosed]connectionList
-	isDraining bool
+	mu          sync.Mutex // Guards the fields below, and the table entry of each connection.
+	byState     [stateClosed]connectionList
+	isDraining  bool
+	shares      fairshare.Table[*connection]
+	changeCount int64
 }
 
 // tableEntry is a connection's position in a ConnectionTable.
@@ -79,19 +86,19 @@ func (l *connectionList) removeConnection(c *connection) {
 }
 
 // NewConnectionTable derives the limit from that of open files. A connection that has been idle for
-// less than minIdleTime is never replaced.
-func NewConnectionTable(minIdleTime time.Duration) (*ConnectionTable, error) {
+// less than minIdleTime is replaced only as a part of a large share. isTrustedProxy may be nil.
+func NewConnectionTable(minIdleTime time.Duration, isTrustedProxy func(netip.Addr) bool) (*ConnectionTable, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
 	fileCount := int(min(files.Cur, math.MaxInt32))
-	return &ConnectionTable{maxCount: fileCount - fileCount/reservedFileDivisor, minIdleTime: minIdleTime}, nil
+	return &ConnectionTable{maxCount: fileCount - fileCount/reservedFileDivisor, minIdleTime: minIdleTime, isTrustedProxy: isTrustedProxy}, nil
 }
 
 // NewSecondaryTable returns the table of another listener, whose connections take up to half of the reserved files.
 func (t *ConnectionTable) NewSecondaryTable() *ConnectionTable {
-	return &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1))}
+	return &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1)), isTrustedProxy: t.isTrustedProxy}
 }
 
 // IsFull reports whether the node should get no more redirects, for lack of connections.
@@ -99,6 +106,9 @@ func (t *ConnectionTable) IsFull() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.maxCount
+	if missingCount <= t.shares.GetExcessCount() { // The idle connections may be the same ones, so the counts are not added.
+		return false
+	}
 	for c := t.byState[stateIdle].first; missingCount > 0 && t.isReplaceable(c); c = c.entry.next {
 		missingCount--
 	}
@@ -119,11 +129,13 @@ func (t *ConnectionTable) addConnection(added *connection) (evicted *connection)
 	defer t.mu.Unlock()
 	added.entry.changedAt = added.acceptedAt
 	t.byState[stateNew].appendConnection(added)
+	t.updateShare(added)
 	if t.countConnections() <= t.maxCount {
 		return nil
 	}
 	if evicted = t.byState[stateIdle].first; !t.isReplaceable(evicted) {
-		evicted = t.byState[stateNew].first
+		victim, _ := t.shares.SelectVictim()
+		evicted = cmp.Or(victim, t.byState[stateNew].first)
 	}
 	t.moveConnection(evicted, stateClosed)
 	return evicted
@@ -146,6 +158,7 @@ func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {
 	if state != stateClosed {
 		t.byState[state].appendConnection(c)
 	}
+	t.updateShare(c)
 }
 
 // drainConnections closes the connections in states, and from now on each one that becomes idle.

@@ -86,7 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		pipes: newPipeCache(), warningLog: rate.Sometimes{Interval: warningInterval},
 	}
 	if s.Connections == nil {
-		if s.Connections, err = NewConnectionTable(0); err != nil {
+		if s.Connections, err = NewConnectionTable(0, nil); err != nil {
 			return err
 		}
 	}

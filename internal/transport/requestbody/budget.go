@@ -80,7 +80,7 @@ func (b *Budget) BeginCheckedUpload(stream, key string, keyErr error) *Upload {
 }
 
 func (b *Budget) newUpload(target *pool, stream, key string) *Upload {
-	return &Upload{budget: b, pool: target, accountName: stream + " " + key, closed: make(chan struct{})}
+	return &Upload{budget: b, pool: target, stream: stream, accountName: stream + " " + key, closed: make(chan struct{})}
 }
 
 // ReserveBytes raises the upload's reservation to a body of byteCount. Its error is an *api.Problem.

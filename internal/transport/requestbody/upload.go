@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/transport/httpserver"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 type Upload struct {
 	budget      *Budget
 	pool        *pool
+	stream      string
 	accountName string
 	closed      chan struct{}
 	progressAt  atomic.Pointer[time.Time]
@@ -46,6 +48,9 @@ func (u *Upload) Close() {
 func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int) ([]byte, error) {
 	if request.ContentLength > int64(maxBytes) {
 		return nil, api.NewTooLargeProblem(maxBytes)
+	}
+	if u.pool == &u.budget.verified {
+		httpserver.ChargeConnection(request.Context(), u.stream)
 	}
 	// The calls fail only for a closed connection, which the read reports, or a test recorder.
 	controller := http.NewResponseController(writer)
