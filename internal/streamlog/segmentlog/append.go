@@ -91,24 +91,31 @@ func (l *Log) commitBatch(pending *batch) error {
 	}
 	defer l.releaseFile(file)
 
-	writtenBytes, err := writeBatch(file, pending)
-	if err != nil {
-		// After a failed sync the kernel can mark the pages as clean, so a later sync of this file
-		// would prove nothing. The truncation frees the space and hides those pages from Open.
+	if err := l.extendFile(file, pending); err != nil {
 		l.mu.Lock()
 		l.activeFile = nil
 		l.mu.Unlock()
 		l.metrics.failedCommits.Inc()
-		return fmt.Errorf("append %d entries to %s: %w",
-			len(pending.records), file.path, errors.Join(err, file.Truncate(file.size)))
+		return err
+	}
+	l.indexRecords(pending.records, nil)
+	l.metrics.appendedEntries.Add(float64(len(pending.records)))
+	l.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
+	return nil
+}
+
+// extendFile makes pending durable at the end of file. After an error, file must get no further batch.
+func (l *Log) extendFile(file *logFile, pending *batch) error {
+	writtenBytes, err := writeBatch(file, pending)
+	if err != nil {
+		// After a failed sync the kernel can mark the pages as clean, so a later sync of this file
+		// would prove nothing. The truncation frees the space and hides those pages from Open.
+		return fmt.Errorf("append %d entries to %s: %w", len(pending.records), file.path, errors.Join(err, file.Truncate(file.size)))
 	}
 	l.mu.Lock()
 	file.size += writtenBytes
 	l.mu.Unlock()
-	l.indexRecords(pending.records)
 	l.metrics.diskBytes.Add(float64(writtenBytes))
-	l.metrics.appendedEntries.Add(float64(len(pending.records)))
-	l.metrics.commitSeconds.Observe(time.Since(startedAt).Seconds())
 	return nil
 }
 
@@ -124,23 +131,31 @@ func (l *Log) acquireActiveFile(now time.Time) (*logFile, error) {
 	l.mu.Unlock()
 
 	l.lastSequence++
+	file, err := l.createFile(l.lastSequence, now)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err == nil {
+		l.activeFile = file
+	}
+	return file, err
+}
+
+// createFile returns an empty, durable file with a reference for the caller.
+func (l *Log) createFile(sequence uint64, createdAt time.Time) (*logFile, error) {
 	// The top-level generator is ChaCha8 seeded by the operating system, so a broadcaster cannot
 	// predict the marker.
-	id := fileID{sequence: l.lastSequence, marker: rand.Uint64()}
+	id := fileID{sequence: sequence, marker: rand.Uint64()}
 	path := filepath.Join(l.directory, id.formatName())
 	created, err := l.options.FS.CreateFile(path)
 	if err != nil {
 		return nil, err
 	}
-	file := &logFile{File: created, id: id, path: path, createdAt: now}
+	file := &logFile{File: created, id: id, path: path, createdAt: createdAt}
 	l.addFile(file)
 	if err := l.options.FS.SyncDirectory(l.directory); err != nil {
 		l.releaseFile(file)
 		return nil, err
 	}
-	l.mu.Lock()
-	l.activeFile = file
-	l.mu.Unlock()
 	return file, nil
 }
 

@@ -1,7 +1,8 @@
 // Package segmentlog stores segments durably in append-only files that all streams share. The log maps a key (stream,
 // epoch, position) to opaque metadata and a body. Package ownership decides what to store and when it expires.
 // Deletions are not recorded: after a restart, it expires those entries again. Appends move to a new file after
-// 256 MiB or 30 s, and a file is removed with its last entry.
+// 256 MiB or 30 s, and a file is removed with its last entry. One that stays three quarters unused for 15 to 30 s is replaced by a copy
+// of its entries with the same sequence, so an entry with a long life retains little more than its own bytes.
 //
 // # Invariants
 //

@@ -1,4 +1,4 @@
 package segmentlog
 
 // WaitForRemovals returns after the files that DeleteEntry has emptied are removed.
-func (l *Log) WaitForRemovals() { l.removals.Wait() }
+func (l *Log) WaitForRemovals() { l.fileChanges.Wait() }

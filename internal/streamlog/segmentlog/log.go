@@ -37,7 +37,8 @@ type Log struct {
 	options   Options
 	lock      io.Closer
 	metrics   metrics
-	removals  sync.WaitGroup // Started with mu held and closed false.
+	// fileChanges has the removals and compactions. Each starts with mu held and closed false.
+	fileChanges sync.WaitGroup
 
 	damagedFiles []damagedFile // Constant after Open. Each has a reference that RescanDamagedFiles releases.
 
@@ -65,8 +66,8 @@ type logFile struct {
 	path      string
 	createdAt time.Time
 	// Guarded by Log.mu.
-	size int64
-	// referenceCount is the number of indexed records, plus one during a commit, a recovery or a rescan.
+	size, indexedBytes int64
+	// referenceCount is the number of indexed records, plus one during a commit, a compaction, a recovery or a rescan.
 	referenceCount int
 }
 
@@ -228,21 +229,32 @@ func (l *Log) DeleteEntry(key Key) {
 	defer l.mu.Unlock()
 	deleted := l.records[key]
 	delete(l.records, key)
-	if deleted != nil && l.dropReference(deleted.file) {
-		l.removals.Go(func() { l.removeFile(deleted.file) })
+	if deleted == nil {
+		return
+	}
+	deleted.file.indexedBytes -= deleted.getRecordSize()
+	if l.dropReference(deleted.file) {
+		l.fileChanges.Go(func() { l.removeFile(deleted.file) })
 	}
 }
 
-// indexRecords makes durable records readable and releases the records that they replace.
-func (l *Log) indexRecords(records []*record) {
+// indexRecords makes durable records readable and releases the records that they replace. Unless originals is nil,
+// each record is a copy of the one at its index there, and is omitted if that has been deleted or replaced.
+func (l *Log) indexRecords(records, originals []*record) {
 	var replacedFiles []*logFile
 	l.mu.Lock()
-	for _, added := range records {
-		if replaced := l.records[added.key]; replaced != nil {
+	for index, added := range records {
+		replaced := l.records[added.key]
+		if originals != nil && replaced != originals[index] {
+			continue
+		}
+		if replaced != nil {
+			replaced.file.indexedBytes -= replaced.getRecordSize()
 			replacedFiles = append(replacedFiles, replaced.file)
 		}
 		l.records[added.key] = added
 		added.file.referenceCount++
+		added.file.indexedBytes += added.getRecordSize()
 	}
 	l.mu.Unlock()
 	for _, file := range replacedFiles {
@@ -291,17 +303,19 @@ func (l *Log) removeFile(file *logFile) {
 	}
 }
 
-// Close waits for the commit and the removals in progress, then releases the files and the lock.
+// Close waits for the commit and the file changes in progress, then releases the files and the lock.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closed = true
 	for l.committing {
 		l.commitEnded.Wait()
 	}
+	l.mu.Unlock()
+	l.fileChanges.Wait()
+	l.mu.Lock()
 	files := l.files
 	l.files = nil
 	l.mu.Unlock()
-	l.removals.Wait()
 	if files == nil {
 		return nil
 	}

@@ -69,7 +69,7 @@ func (l *Log) recoverFile(id fileID) (*logFile, error) {
 		l.damagedFiles = append(l.damagedFiles, damagedFile{file, len(scan.records), slices.Max(scan.wrongOffsets), isTorn})
 	}
 	l.rewriteRuns(scan.lastBatchRuns)
-	l.indexRecords(scan.records)
+	l.indexRecords(scan.records, nil)
 	return file, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -21,7 +22,11 @@ const (
 
 // ScrubEntries reads every entry once in each scrubInterval, or less often if commits leave the disk too little time, until ctx ends.
 // It calls reportRead with nil, ErrCorrupt or the disk's error for each. A stalled read delays its return. It may outlast Close.
+// It also compacts the sparse files.
 func (l *Log) ScrubEntries(ctx context.Context, reportRead func(key Key, err error)) {
+	var compaction sync.WaitGroup
+	defer compaction.Wait()
+	compaction.Go(func() { l.compactFiles(ctx) })
 	nextPass := time.NewTimer(scrubInterval)
 	defer nextPass.Stop()
 	for ctx.Err() == nil {
