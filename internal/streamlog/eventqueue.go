@@ -48,6 +48,8 @@ type event struct {
 // connection, which has one reader, one message for each round of thousands of requests. See journal/save-overload.md.
 type eventQueue struct {
 	wakeup chan struct{}
+	// listingsPaidAt has the end of each stream's debt; see runListing. Only events use it.
+	listingsPaidAt map[string]time.Time
 
 	mu      sync.Mutex // Guards the fields below.
 	waiting [eventClassCount][]event
@@ -64,7 +66,9 @@ type eventQueue struct {
 	hasWorker bool
 }
 
-func newEventQueue() *eventQueue { return &eventQueue{wakeup: make(chan struct{}, 1)} }
+func newEventQueue() *eventQueue {
+	return &eventQueue{wakeup: make(chan struct{}, 1), listingsPaidAt: make(map[string]time.Time)}
+}
 
 // runEvent returns after handle has run.
 func (q *eventQueue) runEvent(class eventClass, handle func()) { q.addEvent(class, handle, 0) }

@@ -185,7 +185,7 @@ func (h localHolder) DescribeStream(
 	ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption,
 ) (*logpb.DescribeResponse, error) {
 	response := &logpb.DescribeResponse{}
-	h.service.runWithNodeLock(func(node *ownership.Node, now time.Time) {
+	describe := func(node *ownership.Node, now time.Time) {
 		if request.Inspect {
 			node.InspectStream(now, request.Stream)
 		}
@@ -195,7 +195,13 @@ func (h localHolder) DescribeStream(
 		node.PinSegment(now, request.Stream, request.RefusedNumber)
 		response = node.DescribeStream(now, request.Stream, request.ListSegments, request.Rendition)
 		response.DiskFaults = node.ListDiskFaults(request.Stream)
-	})
+	}
+	if !request.ListSegments {
+		h.service.runWithNodeLock(describe)
+	} else if err := h.service.events.runListing(ctx, request.Stream, func() { h.service.useNode(describe) }); err != nil {
+		return nil, err
+	}
+	compressRenditions(response.Segments)
 	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
 		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {
 			return nil, fmt.Errorf("store the record of stream %q: %w", request.Stream, err)

@@ -112,6 +112,7 @@ func (s *Service) describeStream(ctx context.Context, id string, request *logpb.
 	if err != nil {
 		return nil
 	}
+	expandRenditions(response.Segments)
 	s.routes.mergeRoute(request.Stream, response.Route)
 	for id, fault := range response.DiskFaults {
 		s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { node.HandleDiskReport(cluster.NodeID(id), fault) })

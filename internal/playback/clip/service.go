@@ -37,7 +37,8 @@ type service struct {
 	window   Window
 	listings singleflight.Group
 	// listedAt has the start time of each listing of the last minListInterval, by its key in listings.
-	listedAt sync.Map
+	listedAt  sync.Map
+	selectors selectorTable
 }
 
 // RegisterRoutes adds the routes of a server to mux.
@@ -66,12 +67,7 @@ func (s *service) serveListing(writer http.ResponseWriter, request *http.Request
 	return err
 }
 
-// listWindow returns a listing that has begun after the call. Concurrent requests share it.
 func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
-	type datedListing struct {
-		segment.Listing
-		startedAt time.Time
-	}
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return segment.Listing{}, err
@@ -80,10 +76,19 @@ func (s *service) listWindow(request *http.Request) (segment.Listing, error) {
 	if err != nil {
 		return segment.Listing{}, err
 	}
+	return s.listRendition(request.Context(), stream, selector)
+}
+
+// shareListing returns a listing that has begun after the call. Concurrent requests share it.
+func (s *service) shareListing(ctx context.Context, stream, selector string) (segment.Listing, error) {
+	type datedListing struct {
+		segment.Listing
+		startedAt time.Time
+	}
 	for key, calledAt := cluster.FormatReplicaKey(stream, selector), time.Now(); ; {
 		shared, err, _ := s.listings.Do(string(key), func() (any, error) {
 			startedAt := s.waitForListInterval(key)
-			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(request.Context()), stream, selector)
+			listing, err := s.window.ListPlayableWindow(context.WithoutCancel(ctx), stream, selector)
 			return datedListing{listing, startedAt}, err
 		})
 		switch result := shared.(datedListing); {
