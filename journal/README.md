@@ -316,6 +316,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-late-resume](bug-late-resume.md): The Go viewer can resume late (partly open)
 - [bug-late-writes](bug-late-writes.md): Late copies of writes undid restores, takedowns and cancellations
 - [bug-leave-resets-credit](bug-leave-resets-credit.md): A leave reset the limits of a token
+- [bug-listings-delay-saves](bug-listings-delay-saves.md): Window listings without a key delayed the saves of other streams
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
 - [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
 - [bug-lost-http2-connection](bug-lost-http2-connection.md): Retries kept using a lost HTTP/2 connection
@@ -333,6 +334,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-no-upload-urls-after-restore](bug-no-upload-urls-after-restore.md): An acknowledgement just after a restore had no upload URLs
 - [bug-node-cut-off-from-holders](bug-node-cut-off-from-holders.md): A node that is cut off from both holders saves no upload
 - [bug-old-takedown-ends-live-stream](bug-old-takedown-ends-live-stream.md): An old takedown told viewers that a running broadcast had ended
+- [bug-one-address-takes-all-connections](bug-one-address-takes-all-connections.md): One address took all connections of a node, or all forwarding slots
 - [bug-outdated-holder-ends-broadcast](bug-outdated-holder-ends-broadcast.md): After a restore, a server that had long been stopped ended running broadcasts
 - [bug-outdated-initial-cluster](bug-outdated-initial-cluster.md): Two of five etcd members started a cluster of their own
 - [bug-outdated-record-after-restore](bug-outdated-record-after-restore.md): After a restore, a crashed former owner's record won

@@ -1,0 +1,33 @@
+# One address took all connections of a node, or all forwarding slots
+
+**Found by** an independent, model-run test of the site's API. With a limit of 1,024 open files, one address kept all 896 connections with
+one request for `/healthz` on each. Nine of nine requests from another address were closed without a status. The server also reported itself as full.
+A unit test then showed the same for the 4,096 playback requests that a directory node forwards.
+
+**Cause.** Both were first come, first served, and the manual left the connections to a firewall.
+
+**Fix.** Package `fairshare` names the client that exceeds a small allowance by most. Only an exhausted resource asks it.
+
+| Holder | Counts against | Reason |
+|---|---|---|
+| The latest four connections of a viewer's slot | Nobody | A newcomer must not close an admitted viewer. The slot holds the pins, so one token cannot protect 900 connections, and a leave ends them |
+| A connection with a verified upload | Its stream, above 64 | One ingress publishes hundreds of streams |
+| A trusted proxy, or loopback | Nobody | It stands for many clients. A forwarding slot counts against the forwarded address |
+| Any other | Its address, above 8 | IPv6 is compared by /48, and then by /64, because one subscriber can have 65,536 of those |
+
+A client loses its connections without a request first, then the idle ones, and then the oldest request. The connections above the allowances count as free
+when a server decides whether it is full.
+
+**Rejected, without measurements.** A fixed cap shuts out a carrier's NAT on an idle server. A share without an allowance would close the second
+connection of a browser for any newcomer. A flag on each connection that has served a viewer lets one slot protect all of them.
+
+**Result, one run each.** The nine requests get 200. With 200 viewers at the flooding address and 200 newcomers at another, all newcomers failed before.
+Now none fails, and no viewer loses its connection.
+
+**Cost.** A live request locks its slot once more, and a connection that is not pinned updates a heap at each change of state.
+
+**Limits.** A newcomer at the flooding address competes with the flood. A client with more than an eighth as many addresses as the node has connections is not told from
+a crowd. One address can still pin four connections for each of its `max-slots-per-address`.
+
+**Tests.** `TestOneAddressKeepsOnlyTheConnectionsThatOthersDoNotNeed`, `TestNewcomerReplacesNoViewerUploadOrProxy`, `TestViewerPinsOnlyItsLatestConnections`,
+`TestSlowFetchesOfOneAddressDoNotBlockAnother`, `TestFullPoolIsSharedEqually`.
