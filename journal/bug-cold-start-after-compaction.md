@@ -1,9 +1,15 @@
-# A member that was down across a compaction causes a cold start (open)
+# A member that was down across a compaction caused a cold start
 
-**Found by** an independent, model-run test of the operator's tools. One of three members restarted beside a running quorum, and a new stream then started at a number of 16 digits. No number is reused.
+**Found by** an independent, model-run test of the operator's tools. One of three members restarted beside a running quorum, and a new stream then started at a number of 16 digits. No number was reused.
 
-**Cause.** `CheckContinued` reads the peers at the revision of the member's volume, and gets `ErrCompacted`. `checkRunningMembers` counts only a confirmed history as a quorum.
+**Cause.** `CheckContinued` read the peers at the revision of the member's volume, and got `ErrCompacted`. `checkRunningMembers` counts only a confirmed history as a quorum.
 
-**Why it is open.** That error shows a quorum, but not that it has this member's history. The peers may run from an old copy, with a log that this member's can replace. A peer also finishes its own cold start only before a successful answer. Without a proof for these cases, accepting the error could reuse numbers, which is worse than a jump. A fix needs evidence of the history that outlasts a compaction.
+| Option, by reasoning | Result |
+|---|---|
+| Accept that error | It shows a quorum, but not that it has this member's history. The peers may run from an old copy, with a log that this member's can replace. A peer also finishes its own cold start only before a successful answer |
+| **Compare the key of the volume's last writer** | Chosen. It is [the evidence of the fence](etcd-rollback.md), and outlasts a compaction. The generation must be the same too |
 
-**Test.** `TestMemberThatMissedACompactionCausesNoColdStart`, an expected failure.
+**Tests.** `TestMemberThatMissedACompactionCausesNoColdStart` was an expected failure. `TestCompactedRevisionIsAgreementOnlyWithItsLastWrite` replaces a test that required `ErrCompacted` for the member's own history.
+It requires that error for two lost writes instead.
+
+**Cost.** One more read at such a start. A member whose last writer's key has been pruned still causes a jump.

@@ -201,8 +201,7 @@ func TestCheckOfAMemberEndsOnceThatMissesItsLeader(t *testing.T) {
 	}
 }
 
-// A member with another history of the same generation gives the same answer.
-func TestCompactedRevisionIsNeitherAgreementNorDivergence(t *testing.T) {
+func TestCompactedRevisionIsAgreementOnlyWithItsLastWrite(t *testing.T) {
 	t.Parallel()
 	etcd := metadatatest.StartEtcd(t, 1)
 	client, member := etcd.StartClient(t, newMember("a")), openMaintenance(t, etcd).GetEtcdClient()
@@ -210,7 +209,15 @@ func TestCompactedRevisionIsNeitherAgreementNorDivergence(t *testing.T) {
 	requireSuccess(t, err)
 	_, err = member.Compact(t.Context(), swapRecord(t, client, metadata.StreamRecord{Stream: "s"}).Revision)
 	requireSuccess(t, err)
-	if err := state.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, recovery.ErrDiverged) {
-		t.Errorf("check of a compacted revision = %v, expected ErrCompacted", err)
+	if err := state.CheckContinued(t.Context(), member); err != nil {
+		t.Errorf("check of a compacted revision of the same history = %v, expected nil", err)
+	}
+	otherWriter, laterWrite := state, state
+	otherWriter.LastWriter.Value = store.EncodeValue(metadata.Writer{ID: 1})
+	laterWrite.LastWriter.ModRevision += 1000
+	for _, other := range []recovery.MemberState{otherWriter, laterWrite} {
+		if err := other.CheckContinued(t.Context(), member); !errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, recovery.ErrDiverged) {
+			t.Errorf("check of a compacted revision with the lost write %+v = %v, expected ErrCompacted", other.LastWriter, err)
+		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
 
@@ -80,9 +79,7 @@ func TestMemberThatMissedACompactionCausesNoColdStart(t *testing.T) {
 		stored, err = client.Get(t.Context(), store.ColdStartKey)
 		return err
 	})
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if stored.Count != 0 {
-			t.Errorf("cold-start minimum = %s, expected none beside a running quorum", stored.Kvs[0].Value)
-		}
-	})
+	if stored.Count != 0 {
+		t.Errorf("cold-start minimum = %s, expected none beside a running quorum", stored.Kvs[0].Value)
+	}
 }

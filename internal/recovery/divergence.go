@@ -108,8 +108,31 @@ func (s MemberState) CheckContinued(ctx context.Context, member clientv3.KV) err
 			}
 		}
 	})
-	if err = s.checkContained(ctx, member); errors.Is(err, context.Canceled) && ctx.Err() != nil {
+	if err = s.checkContained(ctx, member); errors.Is(err, rpctypes.ErrCompacted) {
+		err = s.checkLastWriteCommitted(ctx, member)
+	}
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	return err
+}
+
+// checkLastWriteCommitted requires the generation and the last transaction of s in a linearizable read of member, by the evidence
+// that nodes use for their checkpoints. That outlasts a compaction. The writer's key may be pruned, so its absence is only ErrCompacted.
+func (s MemberState) checkLastWriteCommitted(ctx context.Context, member clientv3.KV) error {
+	checkpoint := store.Checkpoint{Revision: s.LastWriter.ModRevision}
+	if s.LastWriter != (keyState{}) {
+		var err error
+		if checkpoint.Writer, err = store.DecodeValue[store.Writer]([]byte(store.LastWriterKey), []byte(s.LastWriter.Value)); err != nil {
+			return err
+		}
+	}
+	response, err := member.Txn(ctx).If(
+		clientv3.Compare(clientv3.Value(store.GenerationKey), "=", s.Generation.Value),
+		store.CompareRevision(store.GenerationKey, s.Generation.ModRevision), checkpoint.CompareCommitted(),
+	).Then(clientv3.OpGet(store.GenerationKey)).Commit() // Without a read, etcd would treat the transaction as serializable.
+	if err == nil && !response.Succeeded {
+		return rpctypes.ErrCompacted
 	}
 	return err
 }
