@@ -17,7 +17,15 @@ Readers find the copy by the hints of a restore. Those need etcd, but without et
 **Simulated.** After the loss of the owner, the backup or a disk in a fence, a restart of the survivor, or the loss of the first copy, two servers have the window within 60 s; before, one had.
 With the transport, all 40 segments were read after the loss of one holder and then the other during an outage. On real processes the copy of about 20 small segments was complete after 16.7 s (one run).
 
-**Cost.** About 240 lines. The copy has 45 s instead of 60, and evicts no viewer, so a full link makes it late. The metrics still count the window as unrepaired. A read that no holder answers lists the hints in each further round.
+**Cost.** About 240 lines. The copy has 45 s instead of 60. The metrics still count the window as unrepaired. A read that no holder answers lists the hints in each further round.
+
+## The copy had no rate
+
+**Found by** a model's review of this journal. Only holders computed the rates of their repairs, so an interim copy asked its source for none. It got what viewers left, and a full link made it late.
+
+**Fix.** It has the two deadlines of a repair, counted from 17 s before its first offer. The source reserves the rate, and evicts viewers if the copy would otherwise miss 55 s.
+
+**Test.** `TestInterimCopyRequiresItsRateFromTheSource`, in the simulation. No full link was run. **Cost.** A crash during an etcd outage can now evict viewers, as one with etcd does.
 
 ## The scrub
 

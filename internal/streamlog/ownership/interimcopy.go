@@ -129,7 +129,9 @@ type interimCopy struct {
 
 	source    cluster.NodeID
 	offeredAt time.Time
-	queue     []entryKey // Ascending; the newest is fetched first.
+	// lostAt estimates when the source has lost its partner.
+	lostAt time.Time
+	queue  []entryKey // Ascending; the newest is fetched first.
 	// fetchedSince has the start of each fetch in flight.
 	fetchedSince map[entryKey]time.Time
 	pausedUntil  time.Time
@@ -145,6 +147,9 @@ func (c *interimCopy) handleOffer(from cluster.NodeID, offer *logpb.CopyOffer) {
 		return
 	}
 	s.keepUntil = now.Add(idleStateLifetime)
+	if from != c.source || now.Sub(c.offeredAt) > offerLifetime {
+		c.lostAt = now.Add(-silenceTimeout - interimCopyDelay - offerInterval)
+	}
 	c.source = from
 	c.offeredAt = now
 	c.queue = nil
@@ -155,6 +160,18 @@ func (c *interimCopy) handleOffer(from cluster.NodeID, offer *logpb.CopyOffer) {
 			}
 		}
 	}
+}
+
+// addRepairRates gives the copy the deadlines of a repair, so that its source reserves the rate, and evicts viewers if it is late.
+func (c *interimCopy) addRepairRates() {
+	s, missingCount := c.stream, len(c.queue)+len(c.fetchedSince)
+	if missingCount == 0 {
+		return
+	}
+	rates := &s.node.openPeer(c.source).repairRates
+	rates.neededBps += s.repair.computeBpsUntil(missingCount, c.lostAt.Add(repairTargetTime))
+	rates.requiredBps += s.repair.computeBpsUntil(missingCount, c.lostAt.Add(repairDeadline))
+	rates.addWindow(&s.window, missingCount)
 }
 
 func (c *interimCopy) needsEntry(key entryKey) bool {

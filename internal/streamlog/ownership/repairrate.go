@@ -66,6 +66,17 @@ func (r *repair) computeRepairBps(entryCount int, duration time.Duration) int64 
 	return int64(8 * float64(entryCount) * r.stream.window.estimateEntrySize() / duration.Seconds())
 }
 
+// computeBpsUntil is computeRepairBps for the time until deadline, or for minRepairTimeLeft if that is longer.
+func (r *repair) computeBpsUntil(entryCount int, deadline time.Time) int64 {
+	return r.computeRepairBps(entryCount, max(deadline.Sub(r.stream.node.now), minRepairTimeLeft))
+}
+
+// addWindow counts the repair of w, which lacks missingCount entries.
+func (r *repairRates) addWindow(w *window, missingCount int) {
+	r.windowBytes += w.estimateEntrySize() * float64(len(w.entries)+missingCount)
+	r.missingBytes += w.estimateEntrySize() * float64(missingCount)
+}
+
 // updateRepairRates computes the rates that end each current and each possible repair within repairTargetTime.
 func (n *Node) updateRepairRates() {
 	for _, p := range n.peers {
@@ -77,6 +88,7 @@ func (n *Node) updateRepairRates() {
 	}
 	for _, s := range n.streams {
 		if s.role == roleNone {
+			s.interimCopy.addRepairRates()
 			continue
 		}
 		missingCount := s.repair.countFetchable()
@@ -84,20 +96,16 @@ func (n *Node) updateRepairRates() {
 		if missingCount == 0 {
 			continue
 		}
-		computeBps := func(deadline time.Time) int64 {
-			return s.repair.computeRepairBps(missingCount, max(deadline.Sub(n.now), minRepairTimeLeft))
-		}
 		var requiredBps int64
 		if since := s.repair.loss.getSelfLacksSince(); !since.IsZero() {
-			requiredBps = computeBps(since.Add(repairDeadline))
+			requiredBps = s.repair.computeBpsUntil(missingCount, since.Add(repairDeadline))
 		}
 		fetchCounts, totalCount := s.repair.countFetchesBySource()
 		for source, fetchCount := range fetchCounts {
 			rates := &n.openPeer(source).repairRates
-			rates.neededBps += max(computeBps(s.repair.startedAt.Add(repairTargetTime)), requiredBps)
+			rates.neededBps += max(s.repair.computeBpsUntil(missingCount, s.repair.startedAt.Add(repairTargetTime)), requiredBps)
 			rates.requiredBps += requiredBps * fetchCount / totalCount // Each source evicts viewers only for its part.
-			rates.windowBytes += s.window.estimateEntrySize() * float64(len(s.window.entries)+missingCount)
-			rates.missingBytes += s.window.estimateEntrySize() * float64(missingCount)
+			rates.addWindow(&s.window, missingCount)
 		}
 	}
 }
