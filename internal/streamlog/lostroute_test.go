@@ -15,3 +15,15 @@ func TestRouteThatTheMetadataStoreHasLostIsForgotten(t *testing.T) {
 		server.expectSaved(t, "a", 0, http.StatusCreated, 1)
 	})
 }
+
+func TestListingForgetsARouteThatTheMetadataStoreHasLost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1)
+		c.servers[0].publishSegments(t, 0, 0)
+		bystander := c.getBystander()
+		bystander.routes.mergeRoute(testStream, &logpb.Route{Epoch: 5, Owner: "lost-owner", Backup: "lost-backup"})
+		if _, err := bystander.ListWindow(t.Context(), testStream); err != nil {
+			t.Errorf("listing = %v, expected success", err)
+		}
+	})
+}

@@ -194,7 +194,7 @@ func (s *Service) lookUpRecord(ctx context.Context, stream string) (metadata.Str
 		return metadata.StreamRecord{}, err
 	}
 	defer s.recordLookups.Release(1)
-	record, err := s.options.Metadata.GetStream(ctx, stream)
+	record, err := s.readRecord(ctx, stream)
 	s.metrics.countMetadataCall("lookup", err)
 	if err == nil {
 		s.routes.mergeRoute(stream, logpb.EncodeRoute(record))
