@@ -213,7 +213,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-chromium-stops-after-backlog](bug-chromium-stops-after-backlog.md): Chromium's own player stopped after a broadcaster's silence (partly open)
 - [bug-clip-joins-different-tracks](bug-clip-joins-different-tracks.md): `clip.m3u8` joins broadcasts with different tracks (open)
 - [bug-clock-step-skips](bug-clock-step-skips.md): A forward clock step skipped segments or dropped a viewer (partly open)
-- [bug-cold-start-after-compaction](bug-cold-start-after-compaction.md): A member that was down across a compaction causes a cold start (open)
+- [bug-cold-start-after-compaction](bug-cold-start-after-compaction.md): A member that was down across a compaction caused a cold start
 - [bug-competitor-at-failover](bug-competitor-at-failover.md): A competitor replaced a broadcast when the owner paused
 - [bug-copies-outside-restored-record](bug-copies-outside-restored-record.md): Copies from before a restore were not repaired once their record was usable
 - [bug-cpu-shortage](bug-cpu-shortage.md): A server that lacks CPU time delivers late
