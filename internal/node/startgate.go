@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
@@ -54,7 +55,7 @@ func (g *startGate) isEtcdEmpty() bool {
 }
 
 // ServeHTTP holds a resume, whose viewer would otherwise ask every second, and a file of ffmpeg, which nobody repeats.
-// A leave gets 204, and any other request 503, at once.
+// Any other request but a leave gets 503 at once.
 func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !notify.IsClosed(g.ready) && strings.HasPrefix(request.URL.Path, hlsIngestPrefix) && !g.isEtcdEmpty() {
 		// ffmpeg closes its socket right after the body, which can cancel the request's context.
@@ -64,16 +65,16 @@ func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		g.next.ServeHTTP(writer, request)
 		return
 	}
+	claims, tokenErr := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now())
+	if isLeave(request) {
+		g.serveLeave(writer, request, claims.Server)
+		return
+	}
 	refusal := recovery.ErrUninitialized
 	if !g.isEtcdEmpty() {
 		refusal = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the node is starting").WithRetryAfter(timeouts.ResumeAllowance)
 	}
-	if claims, err := g.signer.VerifyToken(request.URL.Query().Get(api.QueryToken), time.Now()); err == nil {
-		if request.Method == http.MethodDelete && claims.Server == g.selfID { // The slot has ended with the former process.
-			api.SetPlaybackHeaders(writer.Header())
-			writer.WriteHeader(http.StatusNoContent)
-			return
-		}
+	if tokenErr == nil {
 		if g.cpuQueue.RecordResume(); api.AcceptsProcessing(request) {
 			_ = timing.WaitForChange(request.Context(), g.ready, timeouts.HoldTime) // After a disconnect, the refusal is discarded.
 			if notify.IsClosed(g.ready) {
@@ -86,4 +87,23 @@ func (g *startGate) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	api.SetPlaybackHeaders(writer.Header())
 	g.signer.RenewOnRefusal(writer.Header(), request.URL, refusal)
 	api.WriteError(writer, refusal)
+}
+
+// isLeave reports whether request is for api.RouteLeave or api.RouteHLSLeave, the only deletions below the prefixes of playback.
+func isLeave(request *http.Request) bool {
+	return request.Method == http.MethodDelete && access.IsPlaybackRoute(request.URL.Path)
+}
+
+// serveLeave always confirms the leave. A slot on this server has ended with the former process. One on slotServer expires
+// unless the node becomes ready in time to notify that server, as after the loss of that message.
+func (g *startGate) serveLeave(writer http.ResponseWriter, request *http.Request, slotServer cluster.NodeID) {
+	if slotServer != g.selfID {
+		_ = timing.WaitForChange(request.Context(), g.ready, timeouts.HoldTime) // After a disconnect, the response is discarded.
+	}
+	if notify.IsClosed(g.ready) {
+		g.next.ServeHTTP(writer, request)
+		return
+	}
+	api.SetPlaybackHeaders(writer.Header())
+	writer.WriteHeader(http.StatusNoContent)
 }

@@ -62,19 +62,37 @@ func TestStartingNodeHoldsOnlyResumesThatAcceptAnInterimResponse(t *testing.T) {
 	}
 }
 
-func TestStartingServerConfirmsALeaveOfItsFormerViewer(t *testing.T) {
-	signer, err := token.NewClusterSigner(credentials.Secrets{[]byte("a secret of sufficient length for the test")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	gate := &startGate{selfID: "a", signer: signer, cpuQueue: cpu.NewQueue(), ready: make(chan struct{})}
-	for server, expected := range map[cluster.NodeID]int{"a": http.StatusNoContent, "b": http.StatusServiceUnavailable} {
-		signed := signer.SignToken(token.Claims{ViewerID: 1, Stream: "chess", Server: server, ExpiresAt: time.Now().Add(token.Lifetime)})
-		actual := httptest.NewRecorder()
-		gate.ServeHTTP(actual, httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/streams/chess/live?"+api.QueryToken+"="+signed, nil))
-		if actual.Code != expected {
-			t.Errorf("status for a slot at %s = %d, expected %d", server, actual.Code, expected)
-		}
+func TestStartingNodeConfirmsEveryLeave(t *testing.T) {
+	for name, test := range map[string]struct {
+		path                    string
+		slotServer              cluster.NodeID
+		startTime, expectedTime time.Duration
+		isForwarded             bool
+	}{
+		"its former viewer":       {"/v1/streams/chess/live", "a", time.Minute, 0, false},
+		"another, in long start":  {"/v1/streams/chess/live", "b", time.Minute, timeouts.HoldTime, false},
+		"another, in short start": {"/v1/streams/chess/live", "b", time.Second, time.Second, true},
+		"an HLS player":           {"/hls/chess/s/token/1/east/live.m3u8", "b", time.Minute, timeouts.HoldTime, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			signer, err := token.NewClusterSigner(credentials.Secrets{[]byte("a secret of sufficient length for the test")})
+			if err != nil {
+				t.Fatal(err)
+			}
+			gate, isForwarded := &startGate{selfID: "a", signer: signer, cpuQueue: cpu.NewQueue(), ready: make(chan struct{})}, false
+			gate.next = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				isForwarded = true
+				writer.WriteHeader(http.StatusNoContent)
+			})
+			defer time.AfterFunc(test.startTime, func() { close(gate.ready) }).Stop()
+			startedAt, actual := time.Now(), httptest.NewRecorder()
+			signed := signer.SignToken(token.Claims{ViewerID: 1, Stream: "chess", Server: test.slotServer, ExpiresAt: startedAt.Add(token.Lifetime)})
+			gate.ServeHTTP(actual, httptest.NewRequestWithContext(t.Context(), http.MethodDelete, test.path+"?"+api.QueryToken+"="+signed, nil))
+			if actual.Code != http.StatusNoContent || time.Since(startedAt) != test.expectedTime || isForwarded != test.isForwarded {
+				t.Errorf("%s: status = %d after %v, isForwarded = %v; expected 204 after %v, and %v",
+					name, actual.Code, time.Since(startedAt), isForwarded, test.expectedTime, test.isForwarded)
+			}
+		})
 	}
 }
 
