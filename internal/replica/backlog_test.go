@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"bitlark.example/bitlark/internal/replica/replicapb"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *testing.T) {
@@ -28,8 +27,10 @@ func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *te
 		hub.visitReplicas(func(r *Replica) { r.handleSubscribe("g", 1, partPosition{}, time.Now()) })
 		synctest.Wait()
 		assertEqual(t, "overflows", testutil.ToFloat64(hub.metrics.queueOverflows), 0)
-		if unsent, charged := hub.segmentMessenger.CountUnsentBytes("g"), int(c.chargedBytes.Load()); unsent+charged < 80*len(body) || charged >= unsent {
-			t.Errorf("unsent bytes = %d and charged bytes = %d, expected a segment of 80 streams, and only the network's buffer", unsent, charged)
+		unsent, written := hub.segmentMessenger.CountUnsentBytes("g"), int(testutil.ToFloat64(hub.metrics.sentBytes))
+		if charged := int(c.chargedBytes.Load()); unsent+written < 80*len(body) || written >= unsent || charged > written {
+			t.Errorf("unsent, written and charged bytes = %d, %d and %d, expected a segment of 80 streams, and only the network's buffer",
+				unsent, written, charged)
 		}
 		c.killServer("owner") // The test's network would copy the queue.
 	})
@@ -43,12 +44,17 @@ func TestBacklogOfAPeerBuildsNoDeficitAheadOfViewers(t *testing.T) {
 
 // A path that is faster than the server's capacity keeps the peer's queue short.
 func TestCatchUpOnAFastPathBuildsNoDeficitAheadOfViewers(t *testing.T) {
-	actual := measureDeficit(t, 1)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if actual > 150*time.Millisecond {
-			t.Errorf("largest deficit of the link = %v, expected at most 150ms", actual)
-		}
-	})
+	if actual := measureDeficit(t, 1); actual > 150*time.Millisecond {
+		t.Errorf("largest deficit of the link = %v, expected at most 150ms", actual)
+	}
+}
+
+func TestCopiesWithinTheCapacityAreChargedInFull(t *testing.T) {
+	const capacityBps, byteCount = 1e9, 1_500_000
+	var charged link
+	for index, now := 0, time.Now(); index < 1000; index, now = index+1, now.Add(8*byteCount*time.Second/capacityBps) {
+		assertEqual(t, "charged bytes", charged.limitCharge(now, byteCount, capacityBps), byteCount)
+	}
 }
 
 // measureDeficit writes 100 segments to a peer whose queue has queuedCount.
@@ -63,6 +69,7 @@ func measureDeficit(t *testing.T, queuedCount int) (maxDeficit time.Duration) {
 			maxDeficit = max(maxDeficit, options.GetEgressBacklog())
 		}
 		handler := segmentHandler{&Hub{options: options, metrics: hub.metrics, lifetime: t.Context(), segmentMessenger: hub.segmentMessenger}}
+		handler.getLink("f")
 		c.network.isolateServer("f")
 		for range queuedCount {
 			hub.segmentMessenger.SendMessage("f", &replicapb.Segment{}, body)

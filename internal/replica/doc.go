@@ -167,9 +167,10 @@
 // or its source lacks CPU time, the extension is at least saturationExtension, and half of that for a first answer. It
 // also postpones probes. A segment that a former source still delivers is accepted.
 //
-// A stalled source whose bytes still arrive is not replaced by a server that is late too, for any stream (slowsources.go).
+// A stalled source whose bytes still arrive is not replaced by a server that is late too (slowsources.go): a segment of any
+// stream is overdue there, and none of another stream has overtaken it.
 // If several sources are late, and they are the majority, this server's own link is taken to be full. Its replicas then try
-// one unknown source in each sourceTrialInterval, and a fetch waits for its source instead of also reading the window.
+// one unknown source in each sourceTrialInterval, and a fetch waits for a late source instead of also reading the window.
 // A replica that gets no segment for failureRetention changes its source in any case.
 //
 // A source drops the queued segments and parts of a subscription that has ended, because the next source sends them. It also

@@ -101,3 +101,16 @@ func TestCopyThatHasBegunDoesNotExpire(t *testing.T) {
 		assertEqual(t, "next message is dropped", queued.checkExpiry(), expected)
 	}
 }
+
+func TestRepeatedSubscriptionKeepsItsQueue(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		const segmentCount = 3
+		hub, location := c.blockSegmentQueue()
+		for number := range uint64(segmentCount) {
+			hub.PublishSegment(location, makeSegment(number+2, number+1))
+		}
+		hub.updateReplica(location.GetReplicaKey(), func(r *Replica) { r.handleSubscribe("a", 1, partPosition{}, time.Now()) })
+		time.Sleep(time.Second)
+		assertEqual(t, "sent segments", c.drainSegmentQueue(), segmentCount)
+	})
+}

@@ -98,9 +98,7 @@ func (r *Replica) runFetch(ctx context.Context, number uint64, pending *fetch) {
 		case <-pending.sourceFailed:
 		case <-time.After(sourceFetchTimeout):
 			// The Window's copy would cross the same full link as the source's.
-			r.applyUpdate(func(r *Replica) {
-				awaitsSource = r.hub.sources.isInboundCongested() && r.hub.sources.isSending(pending.askedSource, time.Now())
-			})
+			r.applyUpdate(func(r *Replica) { awaitsSource = r.hub.sources.isDelayedByInboundLink(pending.askedSource, time.Now()) })
 		}
 	}
 	r.hub.metrics.windowReads.Inc()

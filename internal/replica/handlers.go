@@ -143,7 +143,7 @@ func (h segmentHandler) HandleMessage(from cluster.NodeID, encoded, body []byte)
 		r.recordTransit(from, received, now)
 		r.addSegment(received, now)
 		if from == r.upstream.source && !r.cache.awaitsSegment() {
-			h.sources.recordOnTimeSegment(from, now)
+			h.sources.recordOnTimeSegment(from, received.SavedAt, now)
 		}
 	})
 }

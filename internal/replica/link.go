@@ -19,6 +19,7 @@ const (
 	// maxSocketUnsentBytes bounds the segment bytes that can no longer be dropped, beyond those in flight. A send buffer
 	// holds up to 16 MiB, or 22 s of a stream of 6 Mbit/s. A lower bound needs more writes for each segment.
 	maxSocketUnsentBytes = 1 << 20
+	maxSendBufferBytes   = 16 << 20
 )
 
 // link is the state that all streams share for one peer. It ends with the control session.
@@ -33,6 +34,8 @@ type link struct {
 	isGateway atomic.Bool
 	// subscriptionCount is the number of replicas from which the peer copies.
 	subscriptionCount atomic.Int64
+	// chargedUntil is when the server's capacity has carried the bytes that were charged for the peer. Only HandleWrite uses it.
+	chargedUntil atomic.Pointer[time.Time]
 	// Only Hub.warmGateways uses these.
 	keptAliveAt time.Time
 	warmUpBytes int
@@ -208,13 +211,30 @@ func (l *link) sendPayload(header *replicapb.Segment, payload []byte, isExpired 
 // HandleWrite implements peer.WriteHandler. A peer's backlog yields the link to viewers, because no delivery starts until
 // the charged bytes have had their link time.
 func (h segmentHandler) HandleWrite(to cluster.NodeID, payloadByteCount int) {
+	self, _ := h.options.Roster.GetRoster().GetMember(h.options.Self)
 	if h.options.GetEgressBacklog != nil && h.segmentMessenger.CountUnsentBytes(to) > maxCatchUpBacklogBytes {
-		self, _ := h.options.Roster.GetRoster().GetMember(h.options.Self)
 		linkTime := time.Duration(8 * float64(payloadByteCount) / float64(max(self.CapacityBps, 1)) * float64(time.Second))
 		timing.SleepFor(h.lifetime, min(h.options.GetEgressBacklog(), maxYieldFactor*linkTime, timeouts.ProofInterval))
 	}
-	h.options.ChargeEgress(payloadByteCount)
+	chargedByteCount := payloadByteCount
+	if value, found := h.links.Load(to); found && self.CapacityBps > 0 {
+		chargedByteCount = value.(*link).limitCharge(time.Now(), payloadByteCount, self.CapacityBps)
+	}
+	h.options.ChargeEgress(chargedByteCount)
 	h.metrics.sentBytes.Add(float64(payloadByteCount))
+}
+
+// limitCharge returns how many of byteCount bytes delay deliveries. The socket has accepted all earlier writes, so no more than
+// maxSendBufferBytes of them still need the link. On a path that is faster than capacityBps, the others have left already.
+func (l *link) limitCharge(now time.Time, byteCount int, capacityBps int64) (chargedByteCount int) {
+	bytesPerSecond, pendingTime := float64(capacityBps)/8, time.Duration(0)
+	if chargedUntil := l.chargedUntil.Load(); chargedUntil != nil {
+		pendingTime = max(chargedUntil.Sub(now), 0)
+	}
+	departedByteCount := max(int(pendingTime.Seconds()*bytesPerSecond)-maxSendBufferBytes, 0)
+	chargedByteCount = max(byteCount-departedByteCount, 0)
+	l.chargedUntil.Store(new(now.Add(pendingTime + time.Duration(float64(chargedByteCount)/bytesPerSecond*float64(time.Second)))))
+	return chargedByteCount
 }
 
 // handleOverflow ends all subscriptions with the peer, which then subscribes again or elsewhere.

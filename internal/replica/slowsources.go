@@ -25,7 +25,11 @@ const (
 
 // sourceActivity has the last instants at which bytes of a server arrived, at which a segment of it left its replica waiting for no
 // other, and at which one was overdue.
-type sourceActivity struct{ receivedAt, onTimeAt, lateAt time.Time }
+type sourceActivity struct {
+	receivedAt, onTimeAt, lateAt time.Time
+	// freshSavedAt is the latest save whose segment has arrived within stallTimeout.
+	freshSavedAt time.Time
+}
 
 func (a sourceActivity) getStatus(now time.Time) sourceStatus {
 	switch {
@@ -62,12 +66,23 @@ func (t *sourceTable) recordBytes(id cluster.NodeID, now time.Time) {
 	t.updateActivity(id, func(a sourceActivity) sourceActivity { a.receivedAt = now; return a })
 }
 
-func (t *sourceTable) recordOnTimeSegment(id cluster.NodeID, now time.Time) {
-	t.updateActivity(id, func(a sourceActivity) sourceActivity { a.onTimeAt = now; return a })
+func (t *sourceTable) recordOnTimeSegment(id cluster.NodeID, savedAt, now time.Time) {
+	t.updateActivity(id, func(a sourceActivity) sourceActivity {
+		if a.onTimeAt = now; now.Sub(savedAt) <= stallTimeout {
+			a.freshSavedAt = savedAt
+		}
+		return a
+	})
 }
 
-func (t *sourceTable) recordLateSegment(id cluster.NodeID, now time.Time) {
-	t.updateActivity(id, func(a sourceActivity) sourceActivity { a.lateAt = now; return a })
+// recordLateSegment ignores a segment that one of another stream has overtaken. They share a connection, so no link is the cause.
+func (t *sourceTable) recordLateSegment(id cluster.NodeID, awaitedSince, now time.Time) {
+	t.updateActivity(id, func(a sourceActivity) sourceActivity {
+		if !a.freshSavedAt.After(awaitedSince) {
+			a.lateAt = now
+		}
+		return a
+	})
 }
 
 func (t *sourceTable) getActivity(id cluster.NodeID) sourceActivity {
@@ -86,6 +101,12 @@ func (t *sourceTable) isInboundCongested() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.areMostLate
+}
+
+// isDelayedByInboundLink reports whether this server's full link explains the wait for a segment of id. It does not if id sends
+// nothing, or if its other segments are on time.
+func (t *sourceTable) isDelayedByInboundLink(id cluster.NodeID, now time.Time) bool {
+	return t.isInboundCongested() && t.isSending(id, now) && t.getActivity(id).getStatus(now) != sourceOnTime
 }
 
 // updateMajority also forgets the servers whose activity has expired.

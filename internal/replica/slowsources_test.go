@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -150,5 +151,46 @@ func TestFetchOnAFullInboundLinkDoesNotAlsoReadTheWindow(t *testing.T) {
 		replicas[0].applyUpdate(func(r *Replica) { _, _, _ = r.findOrFetchSegment(r.cache.getAnnouncedNumber()) })
 		time.Sleep(fetchTimeout - tickInterval)
 		assertEqual(t, "window reads", c.windowReadCount.Load(), 0)
+	})
+}
+
+// recordStreams gives each source a stream that is overdue for 4 s. The other streams of those in freshSources arrive at once.
+func recordStreams(table *sourceTable, sources, freshSources []cluster.NodeID) {
+	awaitedSince := time.Now()
+	time.Sleep(stallTimeout)
+	for range 4 * time.Second / tickInterval {
+		time.Sleep(tickInterval)
+		for _, id := range freshSources {
+			table.recordOnTimeSegment(id, time.Now().Add(-roundTrip), time.Now())
+		}
+		for _, id := range sources {
+			table.recordBytes(id, time.Now())
+			table.recordLateSegment(id, awaitedSince, time.Now())
+		}
+		table.updateMajority(time.Now())
+	}
+}
+
+func TestOneLateStreamDoesNotMakeItsSourceLateForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, sources := newSourceTable(), []cluster.NodeID{"owner", "backup"}
+		recordStreams(table, sources, sources)
+		assertEqual(t, "status", table.getActivity("owner").getStatus(time.Now()), sourceOnTime)
+		assertEqual(t, "isInboundCongested", table.isInboundCongested(), false)
+		recordStreams(table, sources, nil)
+		assertEqual(t, "isInboundCongested once all streams are late", table.isInboundCongested(), true)
+	})
+}
+
+func TestFetchReadsTheWindowIfItsSourceIsOnTimeAmongLateOnes(t *testing.T) {
+	runClusterTest(t, func(t *testing.T, c *testCluster) {
+		r := c.startLargeStreams(4)[0]
+		recordStreams(r.hub.sources, []cluster.NodeID{"b", "c", "d"}, nil)
+		pending := &fetch{askedSource: "owner", sourceFailed: make(chan struct{}), done: make(chan struct{})}
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), fetchTimeout)
+		defer cancel()
+		r.runFetch(ctx, 1, pending)
+		assertEqual(t, "time until the read of the window", time.Since(startedAt).Truncate(tickInterval), sourceFetchTimeout)
 	})
 }

@@ -110,9 +110,13 @@ type subscriberSet struct {
 
 func (s *subscriberSet) getCount() int { return len(s.byID) }
 
-// addSubscriber replaces an earlier subscription of the server id.
+// addSubscriber continues a running subscription of the server id, whose queued segments are still in transit.
 func (s *subscriberSet) addSubscriber(id cluster.NodeID, afterNumber uint64, parts partPosition, now time.Time) *subscriber {
 	added := &subscriber{link: s.hub.getLink(id), subscribedAt: now, newestNumber: afterNumber, parts: parts}
+	if running := s.byID[id]; running != nil && running.link == added.link {
+		running.newestNumber = max(running.newestNumber, afterNumber)
+		return running
+	}
 	s.removeSubscriber(id)
 	s.byID[id] = added
 	added.link.subscriptionCount.Add(1)

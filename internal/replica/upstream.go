@@ -175,7 +175,7 @@ func (r *Replica) checkUpstream(now time.Time) {
 		r.selectSource(now)
 	default:
 		if state.awaitsSegment && now.Sub(u.progressAt) > stallTimeout {
-			r.hub.sources.recordLateSegment(u.source, now)
+			r.hub.sources.recordLateSegment(u.source, u.progressAt, now)
 		}
 		if reason := u.checkTimeouts(state, now); reason == reasonStalled {
 			r.handleStall(now)
