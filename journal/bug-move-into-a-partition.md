@@ -12,3 +12,12 @@ The viewer still had its slot at the source. The record has no reason for the re
 **Tests.** `TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack`, and `TestResumeAtTheTargetOfAMoveIsNotSentBack` for a viewer whose source has failed.
 
 **Cost.** If the source is stale too, the viewer has one more redirect.
+
+## A target that answers first
+
+A target that has just been cut off still has a valid proof, so it often sends a 204 or a segment. It then took the viewer for its own, and released it to a standby, which a full cluster refuses.
+Its notice to the source was lost in the partition, so the source still had the slot. This was found by reading, and reproduced in virtual time only.
+
+A stale replica that has had no proof since a moved viewer's arrival now redirects it to the source, once, unless that is in the same partitioned region. If the notice has arrived after all, the source treats the viewer as displaced.
+
+**Cost.** Each slot has 40 bytes more. **Tests.** `TestTargetThatAnswersFromInsideAPartitionSendsTheViewerBack`, `TestTargetThatFailsAfterAMoveDoesNotSendTheViewerBack`.

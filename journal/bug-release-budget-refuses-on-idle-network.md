@@ -23,5 +23,26 @@ since the stream's other replicas are probably stale too. So are those of a hold
 
 **Tests.** `TestServerWithoutSourcesRedirectsItsViewersOnAnIdleNetwork` and `TestOnlyAReplicaThatHearsNoSourceHasLostThem`. The former sent all requests after 4.5 s. Its viewers now poll throughout, as real ones do.
 
-**A regression that remains.** An independent, model-run test of delivery paused both holders for 3.3 to 3.8 s. The viewers then leave for servers that have no source either: up to 158 of 250 got 503 and skipped, with refusals in 3 of 5 runs.
-Before, they stayed and got no refusal. The fix stays, because this needs two faults and the earlier bug only one. It has no test.
+## A stall of both holders
+
+An independent, model-run test of delivery paused both holders for 3.3 to 3.8 s. The spread then sent viewers to servers that had no source either, and many were refused. Before the spread they stayed.
+
+| Cause | Fix |
+|---|---|
+| The target started a replica, got an outdated first proof as the holders resumed, and refused at once | A resume from a stale replica waits for the next proof, for its whole hold |
+| If the directory had no target, the server refused a viewer whose proof was still valid | Before 4.5 s, a viewer without a target or a token of the budget stays |
+| The budget followed the server's viewer count, so it shrank as viewers left, and refused the last ones. The test's viewers had never resumed | It stays constant during an early release |
+
+| Real processes, one run for each figure | Refusals before | After |
+|---|---|---|
+| 250 viewers, five servers in one region, both holders paused for 3.5 s | 158 | 0. Also 0 for 3.8 s |
+| The same in three regions of two servers | 51 | 0. Also 0 for 3.3 s |
+| 600 viewers whose server is cut off from both holders | 35; 39 | 0; 0. With only the first two fixes 8; 13; 30 |
+
+**Not built:** releasing early only if the directory knows a current replica. It has no such evidence for a region's only replica of a distant stream.
+
+**Cost.** In such a stall, 50 to 90% of the viewers still change servers needlessly. In three regions, 7 and 29 of them skipped a segment, with a marker. A second stale replica refuses up to 2.1 s later than before.
+
+The count of viewers without sources also took each replica's lock under that of the slots, which every resume needs. It now takes them afterwards.
+
+**Tests.** `TestStallOfBothHoldersRefusesNoViewer`, `TestBudgetDoesNotShrinkAsReleasedViewersLeave`, `TestViewersWithoutSourcesAreCountedOutsideTheLockOfTheSlots`.

@@ -1,12 +1,14 @@
 package delivery
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -40,18 +42,30 @@ const (
 )
 
 // updateReleaseBudget scales the budget to the server's viewerCount.
+// It keeps the budget during an early release, whose remaining viewers are due at the rate at which it began.
 func (s *Service) updateReleaseBudget(viewerCount int) {
+	sourcelessCount := s.countViewersWithoutSources()
+	if s.exceedsReleaseBurst.Load() && sourcelessCount > 0 && !s.hasNetworkQueue() && !s.isPartitioned() && !s.options.Router.IsIsolated() {
+		return
+	}
 	s.releaseBudget.SetLimit(rate.Limit(float64(max(viewerCount, minReleaseBurst)) / minEvacuationTime.Seconds()))
 	s.releaseBudget.SetBurst(max(viewerCount/releaseBurstDivisor, minReleaseBurst))
-	s.exceedsReleaseBurst.Store(s.countViewersWithoutSources() > s.releaseBudget.Burst())
+	s.exceedsReleaseBurst.Store(sourcelessCount > s.releaseBudget.Burst())
 }
 
+// countViewersWithoutSources takes no replica's lock under slotTable.mu, which every resume needs.
 func (s *Service) countViewersWithoutSources() (viewerCount int) {
+	staleCounts := map[*replica.Replica]int{}
 	s.slots.mu.Lock()
-	defer s.slots.mu.Unlock()
 	for _, watching := range s.slots.audiences {
-		if time.Since(watching.replica.GetCurrentAt()) > timeouts.MaxFirstProofAge/2 && s.options.HasLostSources(watching.replica) {
-			viewerCount += len(watching.slots)
+		if time.Since(watching.replica.GetCurrentAt()) > timeouts.MaxFirstProofAge/2 {
+			staleCounts[watching.replica] += len(watching.slots)
+		}
+	}
+	s.slots.mu.Unlock()
+	for stale, count := range staleCounts {
+		if s.options.HasLostSources(stale) {
+			viewerCount += count
 		}
 	}
 	return viewerCount
@@ -63,6 +77,20 @@ func (s *Session) needsEarlyRelease() bool {
 	service := s.service
 	return service.exceedsReleaseBurst.Load() && s.hasSlot && !s.Policy.KeepsToken && !service.hasNetworkQueue() &&
 		!service.options.IsSaturated() && service.options.HasLostSources(s.audience.replica)
+}
+
+// redirectEarly returns a *Redirect for a viewer of needsEarlyRelease, or nil if it stays. Its proof is still valid, and
+// the sources may only be stalled, so the lack of a target or of budget is no reason for a refusal.
+func (s *Session) redirectEarly(ctx context.Context) error {
+	if s.Hops >= api.MaxHops || s.FollowsStale {
+		return nil
+	}
+	request := s.newRouteRequest()
+	request.ExcludedServer = s.service.options.Self.ID
+	if target, _, _ := s.service.routeViewer(ctx, request, s.getLookupTimeout()); target.ID != "" && s.service.releaseBudget.Allow() {
+		return s.newRedirect(target, api.RedirectReasonStale)
+	}
+	return nil
 }
 
 // hasNetworkQueue reports whether the messages of most peers wait in a queue.

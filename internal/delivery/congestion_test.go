@@ -182,6 +182,33 @@ func TestTargetThatIsCutOffDuringAMoveSendsTheViewerBack(t *testing.T) {
 	}
 }
 
+func TestTargetThatAnswersFromInsideAPartitionSendsTheViewerBack(t *testing.T) {
+	runPartitionScenario(t, func(t *testing.T, f *fixture) {
+		_, location := f.startMoveToB()
+		f.setRouteTarget("")
+		f.servers["b"].isPartitioned.Store(true)
+		f.isServerACutOff.Store(true)
+		returned := f.pollUntilReleased(f.expectStatus(location, http.StatusNoContent).next)
+		if getRedirectHost(returned) != "a" {
+			t.Fatalf("response of the target = %d %s to %q, expected a redirect to a", returned.Code, returned.Body, returned.next)
+		}
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(returned.next, 2, "")
+	})
+}
+
+func TestTargetThatFailsAfterAMoveDoesNotSendTheViewerBack(t *testing.T) {
+	runPartitionScenario(t, func(t *testing.T, f *fixture) {
+		_, location := f.startMoveToB()
+		f.setRouteTarget("c")
+		link := f.expectStatus(location, http.StatusNoContent).next
+		f.servers["b"].isPartitioned.Store(true)
+		if actual := getRedirectHost(f.pollUntilReleased(link)); actual != "c" {
+			t.Errorf("redirect to %q, expected c", actual)
+		}
+	})
+}
+
 func TestStaleReplicaRedirectsOnlyABudgetOfViewersAtOnce(t *testing.T) {
 	const viewerCount = 4 * minReleaseBurst
 	runInBubble(t, func(t *testing.T) {

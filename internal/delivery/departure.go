@@ -24,6 +24,9 @@ type departure struct {
 	arrivalToken string
 	// awaitsReloadUntil is the time until which only a blocking reload moves an HLS player, and not the segment before it.
 	awaitsReloadUntil time.Time
+	// source is the server from which a planned move has brought the viewer here, at arrivedAt.
+	source    cluster.NodeID
+	arrivedAt time.Time
 }
 
 // takeAbandonedTarget reports whether server is the abandoned target, and if so forgets it.
@@ -37,6 +40,9 @@ func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool
 
 // advanceDeparture decides whether the request is redirected to s.moveTarget. It requires s.slot.mu.
 func (s *Session) advanceDeparture() {
+	if s.slot.formerServer != "" && s.claims.Server == s.service.options.Self.ID {
+		s.slot.departure.source, s.slot.departure.arrivedAt = s.slot.formerServer, s.receivedAt
+	}
 	switch state := &s.slot.departure; {
 	case s.Policy.KeepsToken && s.Hops > 0 && s.moveTarget != "" && state.returnCount < maxReturnCount:
 		// Another node has sent it here, which may be the target. The target is not abandoned, because the player may keep its URL.
@@ -92,6 +98,23 @@ func (s *Session) returnMovedViewer() error {
 	var source cluster.NodeID
 	s.slot.applyUpdate(func(reserved *slot) { source = reserved.formerServer })
 	return s.redirectToSlot(source, api.RedirectReasonMove)
+}
+
+// reverseCompletedMove returns a *Redirect to the source of the viewer's planned move, at most once, if the replica has had no proof
+// since the viewer's arrival. This server may then have answered it from inside a partition, so that the source still has its slot.
+func (s *Session) reverseCompletedMove() error {
+	if s.slot == nil || s.FollowsStale || s.Hops >= api.MaxHops {
+		return nil
+	}
+	var arrival departure
+	s.slot.applyUpdate(func(moved *slot) { arrival, moved.departure.source = moved.departure, "" })
+	options := &s.service.options
+	source, _ := options.Roster.GetRoster().GetMember(arrival.source)
+	if !source.Live || s.audience.replica.GetCurrentAt().After(arrival.arrivedAt) ||
+		source.Region == options.Self.Region && s.service.detectPartition() == partitionRegion {
+		return nil
+	}
+	return s.newRedirect(source, api.RedirectReasonStale)
 }
 
 // isOutdatedArrival reports whether the viewer has returned from server. After a pause, that server

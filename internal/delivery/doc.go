@@ -104,6 +104,7 @@
 // With or without a queue, stale replicas send away at most an eighth of a server's viewers at once, and all of them within
 // minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints. If more than that eighth
 // watch replicas that hear from no source, and there is no queue, their release is spread from MinEvacuationAge, so none is refused.
+// Until MaxProofAge, such a viewer stays if it has no target, and its target waits for a proof for the whole hold.
 //
 // # Parts
 //
@@ -125,7 +126,8 @@
 //
 // The server reserves a slot on the target, for MoveLease, and then redirects the viewer: an HLS player at the start of
 // a reload, and others after one more response. The old slot stays until the target has answered, so the viewer can
-// return, up to maxReturnCount times. A target that cannot serve it sends it back. A viewer for which no server has room stays.
+// return, up to maxReturnCount times. A target that cannot serve it sends it back, also after an answer if it has had no
+// proof since the viewer's arrival. A viewer for which no server has room stays.
 //
 // Except in a drain, a server starts at most maxMovesPerRound moves in each maintenanceInterval, and none while either
 // end limits handshakes.

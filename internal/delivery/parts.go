@@ -209,7 +209,11 @@ func (p *poll) fetchOvertakenSegment(ctx context.Context, snapshot *replica.Snap
 
 // computeStreamingEnd returns when the response ends unless its segment is whole.
 func (p *poll) computeStreamingEnd(currentAt time.Time) time.Time {
-	endAt := currentAt.Add(p.getReleaseAge(time.Since(currentAt)))
+	releaseAge, isEarlyRelease := p.getReleaseAge(time.Since(currentAt))
+	endAt := currentAt.Add(releaseAge)
+	if isEarlyRelease { // Only the next request can be redirected.
+		endAt = time.Now()
+	}
 	if !p.parts.mayEndEarly {
 		return endAt
 	}

@@ -47,14 +47,22 @@ func (s *Session) getMinEndProofTime() time.Time {
 }
 
 func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSnapshot, error) {
-	for source := s.audience.replica; ; {
+	for source, allowsEarlyRelease := s.audience.replica, true; ; {
 		// The proof is read first, because it holds for any later snapshot.
 		proven := provenSnapshot{currentAt: source.GetCurrentAt(), Snapshot: source.GetSnapshot()}
 		if source.GetKey() != proven.Location.GetReplicaKey() && !s.Policy.NamesContent && !s.isReservation { // It gets no further proof.
 			return proven, nil
 		}
 		now := time.Now()
-		releaseAt := proven.currentAt.Add(s.getReleaseAge(now.Sub(proven.currentAt)))
+		releaseAge, isEarlyRelease := s.getReleaseAge(now.Sub(proven.currentAt))
+		if isEarlyRelease && allowsEarlyRelease {
+			if redirect := s.redirectEarly(ctx); redirect != nil {
+				return provenSnapshot{}, redirect
+			}
+			allowsEarlyRelease = false
+			continue
+		}
+		releaseAt := proven.currentAt.Add(releaseAge)
 		proven.expiresAt = releaseAt
 		if isFirstBody {
 			proven.expiresAt = proven.currentAt.Add(timeouts.MaxFirstProofAge)
@@ -80,7 +88,9 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 			deadline.Add(timeouts.PathAllowance))
 		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
-		if !proven.currentAt.IsZero() && !s.service.options.IsSaturated() || s.service.isPartitioned() {
+		// A resume from another stale replica could only be refused, and a source that has stalled sends an outdated proof first.
+		awaitsNextProof := proven.currentAt.IsZero() || s.service.options.IsSaturated() || s.isResume() && s.FollowsStale
+		if !awaitsNextProof || s.service.isPartitioned() {
 			deadline = timing.GetEarlier(deadline, releaseAt)
 		}
 		if err := s.waitForChange(ctx, proven.Changed, timing.GetLater(deadline, renewalDeadline)); err != nil {
@@ -153,19 +163,19 @@ func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, de
 
 // getReleaseAge returns the proof age at which the viewer is given up, as far as is known at proofAge. A partitioned server
 // redirects joins and resumes at once. Its admitted viewers, and those of an isolated region, each need a handshake
-// elsewhere, so they are spread evenly until MaxProofAge. So are those of needsEarlyRelease.
-func (s *Session) getReleaseAge(proofAge time.Duration) time.Duration {
+// elsewhere, so they are spread evenly until MaxProofAge. So are the calls of redirectEarly, for which isEarlyRelease is true.
+func (s *Session) getReleaseAge(proofAge time.Duration) (releaseAge time.Duration, isEarlyRelease bool) {
 	isPartitioned := s.service.isPartitioned()
 	if isPartitioned && !s.hasSlot {
-		return timeouts.MaxFirstProofAge
+		return timeouts.MaxFirstProofAge, false
 	}
 	minAge := timeouts.MinEvacuationAge
 	if isPartitioned {
 		minAge = timeouts.MaxFirstProofAge
 	}
 	evacuationAge := minAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-minAge))
-	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() || s.needsEarlyRelease() {
-		return evacuationAge
+	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() {
+		return evacuationAge, false
 	}
-	return timeouts.MaxProofAge
+	return timeouts.MaxProofAge, proofAge < timeouts.MaxProofAge && s.needsEarlyRelease()
 }

@@ -73,6 +73,9 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		return redirect
 	}
 	if reason == causeStale {
+		if redirect := s.reverseCompletedMove(); redirect != nil {
+			return redirect
+		}
 		if refusal := s.refuseUnderCongestion(); refusal != nil {
 			return refusal
 		}
@@ -95,9 +98,8 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	var target cluster.Member
 	var retryAfter time.Duration
 	if mayRedirect || request.IsRefused {
-		// After the whole wait for a replica, a lookup that times out must leave time for the response.
-		timeout := timeouts.PathAllowance/2 + min(max(time.Until(s.getReplicaDeadline()), 0), timeouts.PathAllowance/2)
-		if target, retryAfter, err = service.routeViewer(ctx, request, timeout); reason != causeStale && s.confirmOffline(ctx, request, err) {
+		target, retryAfter, err = service.routeViewer(ctx, request, s.getLookupTimeout())
+		if reason != causeStale && s.confirmOffline(ctx, request, err) {
 			return s.newOfflineProblem()
 		}
 	}
@@ -135,6 +137,11 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		timing.SleepFor(ctx, time.Until(s.getHoldDeadline()))
 	}
 	return refusal.WithRetryAfter(time.Until(retryAt))
+}
+
+// getLookupTimeout leaves time for the response even after the whole wait for a replica.
+func (s *Session) getLookupTimeout() time.Duration {
+	return timeouts.PathAllowance/2 + min(max(time.Until(s.getReplicaDeadline()), 0), timeouts.PathAllowance/2)
 }
 
 // confirmOffline reports whether the stream has nothing for the viewer of request, whose lookup has returned routeErr.
