@@ -315,6 +315,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-late-repair-on-full-fleet](bug-late-repair-on-full-fleet.md): On a full fleet, two disk losses 65 s apart lost acknowledged segments
 - [bug-late-resume](bug-late-resume.md): The Go viewer can resume late (partly open)
 - [bug-late-writes](bug-late-writes.md): Late copies of writes undid restores, takedowns and cancellations
+- [bug-leave-at-a-starting-node](bug-leave-at-a-starting-node.md): A starting node refused a leave
 - [bug-leave-resets-credit](bug-leave-resets-credit.md): A leave reset the limits of a token
 - [bug-listings-delay-saves](bug-listings-delay-saves.md): Window listings without a key delayed the saves of other streams
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
@@ -381,6 +382,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-repeated-refusals](bug-repeated-refusals.md): Repeated refusals added load
 - [bug-replaced-servers-lose-revocations](bug-replaced-servers-lose-revocations.md): A restore revived revoked keys after all servers were replaced
 - [bug-replacement-gives-two-owners](bug-replacement-gives-two-owners.md): A replacement with the id of a cut-off holder gave a stream two owners
+- [bug-replica-queues-and-late-streams](bug-replica-queues-and-late-streams.md): Three errors in the handling of slow sources
 - [bug-replica-start-and-copy-limits](bug-replica-start-and-copy-limits.md): Copies beyond a source's capacity, and joins without directory nodes
 - [bug-restart-gives-slots-to-new-viewers](bug-restart-gives-slots-to-new-viewers.md): A restart of all nodes gave admitted viewers' slots to new ones
 - [bug-restore-awaited-the-servers-of-a-wrong-backup](bug-restore-awaited-the-servers-of-a-wrong-backup.md): A repeated restore awaited the servers of the wrong backup
