@@ -170,6 +170,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [simulator-design](simulator-design.md): How the simulator reaches full scale
 - [six-thousand-servers](six-thousand-servers.md): What grows at 6,000 servers
 - [slow-partners](slow-partners.md): A slow partner is not a failed one
+- [slow-servers](slow-servers.md): A slow server loses its work
 - [slow-viewers](slow-viewers.md): Keeping the 6 s promise on a slow link
 - [small-servers](small-servers.md): Raids on small servers
 - [small-stream-replicas](small-stream-replicas.md): A local replica for every small stream, against a nearby holder
@@ -403,7 +404,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-revoked-keys-save-after-restore](bug-revoked-keys-save-after-restore.md): Revoked keys saved segments if the servers started after a restore
 - [bug-rewind-after-holder-restart](bug-rewind-after-holder-restart.md): After a holder's restart, rewind playlists listed expired segments and moved back
 - [bug-rollback-revives-raid](bug-rollback-revives-raid.md): A canceled raid returned with an old copy of etcd
-- [bug-rolling-restart-concentrates-streams](bug-rolling-restart-concentrates-streams.md): A rolling restart concentrates streams on one server (open)
+- [bug-rolling-restart-concentrates-streams](bug-rolling-restart-concentrates-streams.md): A rolling restart concentrated streams on one server
 - [bug-rolling-restart-forgets-servers](bug-rolling-restart-forgets-servers.md): A rolling restart continued after a bad batch
 - [bug-run-with-variants-stays-live-with-a-slow-etcd](bug-run-with-variants-stays-live-with-a-slow-etcd.md): A finished ffmpeg run with variants stayed live while etcd was slow or down
 - [bug-running-broadcast-refused-as-a-start](bug-running-broadcast-refused-as-a-start.md): An overloaded server refused running broadcasts as starts

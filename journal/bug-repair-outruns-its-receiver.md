@@ -26,4 +26,4 @@ An earlier run with a slower delay line in the harness lost uploads long before 
 
 **Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stays near 30, because one segment delays the pings. Its repair takes 76 s instead of 24 s (`TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity`, an expected failure).
 
-**Remainders.** Placement ignores load, so one receiver can need over 60 s (`TestRepairsAfterACrashSpreadOverTheSurvivors`, an expected failure). A link whose queue is under 25 ms shows no congestion, and the rate then grows until the sources limit it.
+**Remainders.** Placement ignored load, so one receiver could need over 60 s. That is [fixed](bug-rolling-restart-concentrates-streams.md). A link whose queue is under 25 ms shows no congestion, and the rate then grows until the sources limit it.

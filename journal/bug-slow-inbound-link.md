@@ -20,4 +20,11 @@ For 6 s it gets no refusal for the queue, and goes to a standby if its lookup fa
 **Tests.** `TestServerWithASlowInboundLinkRedirectsViewersThatBypassTheQueue` and `TestCongestionAloneRefusesNoHLSPlayer`.
 
 **Cost and limits.** Each slot has 24 bytes more. The runs behind a shared packet queue were not repeated, and HLS players add handshakes to one, as at 03ac1ae5.
-Such a server still refuses joins, viewers with a round trip of 100 ms or more, and viewers that share its slow link.
+Such a server still refused joins, viewers with a round trip of 100 ms or more, and viewers that share its slow link.
+
+## Joins and distant viewers
+
+The server cannot tell whose queue it is, but its directory nodes can, because they hear all servers. A queue of over 0.1 s now makes the server [slow](slow-servers.md) after 2.2 s.
+If few others are, heartbeats say so, and it treats every viewer as not behind the queue. It also leaves the entry list, and its replicas are drained. Until that verdict arrives, it refuses as before.
+
+**Tests.** `TestOnlyServerBehindAQueueLearnsThatAndGetsNoRequests` and `TestOnlyServerBehindAQueueRedirectsJoinsAndDistantViewers`.

@@ -41,14 +41,12 @@ Many slow servers at once were only simulated.
 **Cost,** by reading. A coordinator that first learns the flag from `Prepared` needs another round trip, also in a failover. A slow server waits 0.4 s for each of up to three silent neighbors.
 It stays the owner if its region has no other failure domain.
 
-## Still open
+## What remained
 
-The figures are the tester's, from before the fix, with the same workload.
+[Later work](slow-servers.md) has fixed all of these. The figures are the tester's, from before the fix, with the same workload.
 
 - **It keeps its streams** (`TestServerThatStallsRepeatedlyLosesItsStreams`). Its own round trips extend its timeout and are subtracted from the append lag. One stream had 13 saves of 0.9 to 4.0 s and no failover.
   A flagged holder could hand over at a limited rate, as after a read fault.
 - **It stays in entry lists,** because one report makes it healthy. Joins that touched it had a p99 of 1.7 to 2.2 s, and the others 0.29 s.
 - **It stays a gateway and a standby,** by reading. Those choices ignore CPU time.
 - **Its viewers are not moved.** With stalls of 0.8 to 1.8 s it dropped 30 viewers in 50 s, and with stalls of 0.1 to 3 s it dropped 38.
-
-The last three have no test. They need the flag in the server's report to its directory nodes.

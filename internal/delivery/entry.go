@@ -33,7 +33,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	}
 	// A partitioned server chooses its target without a lookup, so that is an entry server too.
 	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry &&
-		(!hasReplica || s.kind == placement.ViewerNew && service.isInReserve()) {
+		(!hasReplica || s.kind == placement.ViewerNew && (service.isInReserve() || service.isSlow())) {
 		if target := s.routeEntry(ctx); target.ID != "" {
 			return s.newRedirect(target, api.RedirectReasonPlacement)
 		}

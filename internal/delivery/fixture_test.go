@@ -80,6 +80,7 @@ type testServer struct {
 	isPartitioned  atomic.Bool
 	hasLostSources atomic.Bool
 	isSaturated    atomic.Bool
+	slowServers    atomic.Pointer[cluster.SlowServers]
 	queueDelay     atomic.Pointer[time.Duration] // Nil selects Hub.GetQueueDelay.
 	// clockOffset is the jump of the wall clock, and suspendedTime the part of it that the kernel reports as a suspension.
 	clockOffset, suspendedTime atomic.Int64
@@ -128,6 +129,7 @@ func newFixtureWithCPUQueues(t *testing.T, capacityBps int64, maxSlotsPerAddress
 				}
 				return hub.GetQueueDelay()
 			},
+			GetSlowServers:   server.slowServers.Load,
 			HasLostSources:   func(*replica.Replica) bool { return server.hasLostSources.Load() },
 			GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		})

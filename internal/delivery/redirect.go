@@ -73,6 +73,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 		return redirect
 	}
 	if reason == causeStale {
+		s.bypassesQueue = s.bypassesQueue || s.service.isSlow() // The other servers have no such queue.
 		if redirect := s.reverseCompletedMove(); redirect != nil {
 			return redirect
 		}

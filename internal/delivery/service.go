@@ -67,6 +67,8 @@ type Options struct {
 	IsCongested func() bool
 	// GetQueueDelay returns the time for which packets wait in the network. Nil selects Hub.GetQueueDelay.
 	GetQueueDelay func() time.Duration
+	// GetSlowServers returns those of this region. Nil means none.
+	GetSlowServers func() *cluster.SlowServers
 	// HasLostSources is nil, which selects replica.Replica.HasLostSources, except in tests.
 	HasLostSources func(*replica.Replica) bool
 	// SampleCPU may be nil.
@@ -116,6 +118,9 @@ func New(options Options) *Service {
 	}
 	if options.HasLostSources == nil {
 		options.HasLostSources = (*replica.Replica).HasLostSources
+	}
+	if options.GetSlowServers == nil {
+		options.GetSlowServers = func() *cluster.SlowServers { return nil }
 	}
 	service := &Service{
 		options:       options,
@@ -239,3 +244,7 @@ func (s *Service) DrainViewers(ctx context.Context) error {
 	}
 	return nil
 }
+
+// isSlow reports whether a directory node has found this server slow, and most others prompt. Its delays are then its own,
+// and a viewer's handshake with another server does not prolong them.
+func (s *Service) isSlow() bool { return s.options.GetSlowServers().ContainsServer(s.options.Self.ID) }

@@ -55,7 +55,7 @@ func (s *Service) getStandbyPlan(watching *audience) *standbyPlan {
 	current := standbyInputs{s.options.Roster.GetRoster(), placement.StandbyAudience{
 		Location:   cluster.StreamLocation{Stream: string(watching.key), Owner: location.Owner, Backup: location.Backup},
 		GroupCount: placement.CountStandbyGroups(int(watching.sampledViewerCount.Load()), location.BitrateBps, self.CapacityBps),
-		Server:     self.ID, Shares: s.options.Router.GetStandbyShares(),
+		Server:     self.ID, Shares: s.options.Router.GetStandbyShares(), SlowServers: s.options.GetSlowServers(),
 	}}
 	plan := watching.standbyPlan.Load()
 	if plan == nil || plan.standbyInputs != current {
@@ -71,7 +71,9 @@ func (s *Service) DescribeAudience(key cluster.ReplicaKey, server cluster.NodeID
 	watching := s.slots.audiences[key]
 	s.slots.mu.Unlock()
 	if watching == nil || server != s.options.Self.ID {
-		return placement.StandbyAudience{Location: cluster.StreamLocation{Stream: string(key)}, Server: server}
+		return placement.StandbyAudience{
+			Location: cluster.StreamLocation{Stream: string(key)}, Server: server, SlowServers: s.options.GetSlowServers(),
+		}
 	}
 	return s.getStandbyPlan(watching).StandbyAudience
 }

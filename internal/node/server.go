@@ -106,6 +106,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Logger: s.Logger, Metrics: s.Metrics,
 		IsSaturated:        s.cpuMonitor.IsSaturated,
 		IsCongested:        s.cpuMonitor.IsCongested,
+		GetSlowness:        func() cluster.Slowness { return s.ingest.GetSlowness() },
+		GetNetworkDelay:    func() time.Duration { return s.hub.GetQueueDelay() },
 		AcceptsConnections: func() bool { return !s.isRecovering() && !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})
 	s.leases = access.NewLeases(policyStore{s})
@@ -113,7 +115,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self.ID, Network: s.network, Roster: s.metadata, Locator: directoryAgent, Window: keyedWindow{s}, Leases: s.leases,
 		IsSegmentStored: keyedWindow{s}.isSegmentStored, InspectFormat: inspectFormat,
 		ChargeEgress: scheduler.ChargeBytes, GetEgressBacklog: scheduler.GetBacklog,
-		ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated,
+		ResumeWaiters: scheduler.ResumeWaiters, IsSaturated: s.cpuMonitor.IsSaturated, GetSlowServers: directoryAgent.GetSlowServers,
 		Logger: s.Logger, Metrics: s.Metrics,
 	})
 	s.hub = hub
@@ -152,6 +154,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		GetRequiredRepairBps: s.ingest.GetRequiredRepairBps,
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
+		GetSlowServers:       directoryAgent.GetSlowServers,
 		SampleCPU:            sampleCPU,
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
 		Serving:              s.serving,

@@ -43,7 +43,7 @@ func newLargestRegion(serverCount, streamCount int) *largestRegion {
 		for index := range serverCount * weight / 100 {
 			server := newMember(cluster.RoleServer, index)
 			servers, summary.Servers = append(servers, server), append(summary.Servers, server.ID)
-			summary.ServerBudgets = append(summary.ServerBudgets, ServerBudget{testCapacityBps / 2, testCapacityBps / 2})
+			summary.ServerBudgets = append(summary.ServerBudgets, ServerBudget{NewViewerFreeBps: testCapacityBps / 2, DisplacedFreeBps: testCapacityBps / 2})
 			if regionIndex == 0 {
 				r.replicas[server.ID], r.unreported[server.ID] = make(map[string]*ReplicaReport), make(map[string]*ReplicaReport)
 			}

@@ -28,6 +28,7 @@ type budget struct {
 	newViewerFreeBps atomic.Int64
 	displacedFreeBps atomic.Int64
 	pendingBps       atomic.Int64 // Redirected to the server and not yet in its report.
+	isSlow           atomic.Bool  // The server is in Policy.GetSlowServers of its region.
 }
 
 func (b *budget) isAvailable(now instant) bool {
@@ -39,6 +40,10 @@ func (b *budget) isConnected() bool { return b.isAvailable(0) }
 
 func (b *budget) isUsable(now instant, acceptsLateReport bool) bool {
 	return b.isAvailable(now) || acceptsLateReport && b.isConnected()
+}
+
+func (b *budget) isEligible(now instant, mode estimateMode) bool {
+	return b.isUsable(now, mode.acceptsLateReport) && (!mode.excludesSlowServers || !b.isSlow.Load())
 }
 
 func (b *budget) isContended(now instant) bool { return now < instant(b.contendedUntil.Load()) }
@@ -53,6 +58,8 @@ type estimateMode struct {
 	lenient bool
 	// acceptsLateReport uses the last report of a connected server whatever its age.
 	acceptsLateReport bool
+	// excludesSlowServers makes a slow server count as full.
+	excludesSlowServers bool
 }
 
 // estimateFreeBps returns the capacity left for a viewer, or 0 if the viewer does not fit.
@@ -61,7 +68,7 @@ func (b *budget) estimateFreeBps(now instant, mode estimateMode) int64 {
 	if mode.kind == ViewerDisplaced {
 		reportedBps = b.displacedFreeBps.Load()
 	}
-	if reportedBps < mode.bitrateBps || !b.isUsable(now, mode.acceptsLateReport) {
+	if reportedBps < mode.bitrateBps || !b.isEligible(now, mode) {
 		return 0
 	}
 	if freeBps := reportedBps - b.pendingBps.Load() - int64(mode.reserveShare*capacityBps); freeBps >= mode.bitrateBps {

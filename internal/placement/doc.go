@@ -141,6 +141,17 @@
 // by the last summaries, and keep a small stream's viewers together. Later viewers go to directory nodes of the two
 // nearest regions.
 //
+// # Slow servers
+//
+// Each report has the server's cluster.Slowness. While one of several, or at most a third, of the region's servers are slow,
+// summaries and heartbeats name them, and these rules apply. Otherwise none does.
+//
+//   - A slow server leaves the entry list, and asks where to send each new viewer. It gets viewers and forwarded requests only
+//     if no other server of its region has room, and then before any other region.
+//   - It is no gateway or relay, a source only as an origin, and the last choice as a standby.
+//   - While its slowness lasts, each node drains one of its replicas in each PlanInterval, the most watched first, if prompt
+//     servers can take the viewers and keep 10% free.
+//
 // # Settings
 //
 // bitlark-lab overrides the fields of Settings, as in --policy-setting viewers_per_replica=200. The measurements are

@@ -71,7 +71,7 @@ func collectEntryServers(roster *cluster.Roster, region string, listServers func
 func (p *regionPolicy) ListEntryServers(wallTime time.Time, region string) []EntryServer {
 	now := p.convertTime(wallTime)
 	isHealthy := func(server *serverState) bool {
-		return server.isUsable(now, p.areReportsLate(now)) && !server.degraded.Load()
+		return server.isUsable(now, p.areReportsLate(now)) && !server.degraded.Load() && !server.isSlow.Load()
 	}
 	if region == p.self.Region && !p.isIsolated(now) {
 		servers := p.topology.Load().servers

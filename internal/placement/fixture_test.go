@@ -26,6 +26,7 @@ type fakeServer struct {
 	slotCount        int // The slots that other streams leave to testStream.
 	otherViewerCount int // The viewers of other streams.
 	silent, stale    bool
+	slowness         cluster.Slowness
 	refusedCount     uint64
 	replica          *ReplicaReport
 	heldUntil        time.Time
@@ -83,7 +84,7 @@ func (f *fixture) addSummary(region string, slotCount int64) {
 	freeBps := slotCount * testBitrateBps
 	f.summaries = append(f.summaries, RegionSummary{
 		Region: region, Directory: cluster.NodeID(region + "-directory"), NewViewerFreeBps: freeBps, DisplacedFreeBps: freeBps,
-		Servers: []cluster.NodeID{cluster.NodeID(region + "-server")}, ServerBudgets: []ServerBudget{{freeBps, freeBps}},
+		Servers: []cluster.NodeID{cluster.NodeID(region + "-server")}, ServerBudgets: []ServerBudget{{NewViewerFreeBps: freeBps, DisplacedFreeBps: freeBps}},
 	})
 }
 
@@ -217,7 +218,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 }
 
 func (f *fixture) buildReport(server *fakeServer) *ServerReport {
-	report := &ServerReport{Server: server.id, Load: ServerLoad{RefusedCount: server.refusedCount}}
+	report := &ServerReport{Server: server.id, Load: ServerLoad{RefusedCount: server.refusedCount, Slowness: server.slowness}}
 	if replica := server.replica; replica != nil {
 		if replica.ViewerCount == 0 && replica.SubscriberCount == 0 && f.now.After(server.heldUntil) {
 			server.replica, report.RemovedStreams = nil, []string{testStream}

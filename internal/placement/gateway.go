@@ -48,7 +48,7 @@ func (p *regionPolicy) addGatewayReplica(now instant, topology *topology, origin
 		return nil
 	}
 	for _, id := range gateways {
-		if server := topology.serversByID[id]; server.isAvailable(now) && first.stream.findReplica(server) == nil {
+		if server := topology.serversByID[id]; server.isAvailable(now) && !server.isSlow.Load() && first.stream.findReplica(server) == nil {
 			added := first.stream.addReplica(now, server)
 			added.source, added.depth = origin, 1
 			return added

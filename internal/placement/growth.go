@@ -40,7 +40,7 @@ func (l *lookup) chooseNewReplicaServer(replicas []*replicaState, replica *repli
 	hasUsableReplica := false
 	for _, replica := range replicas {
 		hasReplica[replica.server] = true
-		hasUsableReplica = hasUsableReplica || replica.server.isUsable(l.now, l.mode.acceptsLateReport)
+		hasUsableReplica = hasUsableReplica || replica.server.isEligible(l.now, l.mode)
 	}
 	if !hasUsableReplica {
 		return l.chooseGateway(l.policy.self.Region, l.topology.servers)

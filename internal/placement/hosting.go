@@ -98,7 +98,7 @@ func (l *lookup) routeEntry() Decision {
 	l.stream.demand.surge.missCount.Add(1)
 	replicas := l.stream.listServingReplicas()
 	switch {
-	case l.isEntryInReserve():
+	case l.isEntryInReserve(), entry.isSlow.Load():
 	case len(replicas) == 0:
 		// The region's first replica belongs on the gateway, whose connection to the origin is warm. The
 		// redirect costs little then, because it overlaps the copy.

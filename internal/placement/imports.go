@@ -101,7 +101,7 @@ func (r *planningRound) planImport(state *importState) (isOffered bool) {
 		return false
 	}
 	isDirect := state.source == location.Owner || state.source == location.Backup
-	isOffered = isDirect && replica.current && !state.isLate && stream.demand.viewerCount > 0
+	isOffered = isDirect && replica.current && !state.isLate && stream.demand.viewerCount > 0 && !replica.server.isSlow.Load()
 	// A replica that has never been current is still starting. planSourceChange joins those of a region with an origin.
 	if r.areReportsLate || p.degraded.Load() || !replica.current && !state.isLate || !r.isPlanner(stream) ||
 		r.topology.serversByID[location.Owner] != nil || r.topology.serversByID[location.Backup] != nil {

@@ -53,10 +53,12 @@ func (p *regionPolicy) PlanReplicas(now time.Time, _ *rand.Rand) []Command {
 	round := planningRound{policy: p, now: p.convertTime(now), topology: p.topology.Load()}
 	round.measureLateness()
 	round.areReportsLate = p.areReportsLate(round.now)
+	round.updateSlowServers()
 	round.measureRegion()
 	round.withholdCapacity()
 	round.planStandbyShares()
 	round.replaceUnresponsiveServers()
+	round.relieveSlowServers()
 	round.planImports()
 	p.activeMutex.Lock()
 	streams := p.activeStreams
@@ -184,7 +186,7 @@ func (r *planningRound) drainReplicas(stream *streamState, location *cluster.Str
 	// Capacity counts only above the level at which a lookup would add a replica again.
 	getSpareBps := func(replica *replicaState) int64 {
 		server := replica.server
-		if !replica.current || !server.isAvailable(r.now) {
+		if !replica.current || !server.isAvailable(r.now) || server.isSlow.Load() {
 			return 0
 		}
 		return max(server.newViewerFreeBps.Load()-r.policy.scaleMeanFreeBps(server, overloadedShare), 0)

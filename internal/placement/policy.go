@@ -9,7 +9,7 @@ import (
 )
 
 // Policy is the routing and planning state of one directory node. RouteViewer, ChooseSources,
-// GetStandbyShares and IsIsolated are safe for concurrent use with every method, given one random source per goroutine.
+// GetStandbyShares, GetSlowServers and IsIsolated are safe for concurrent use with every method, given one random source per goroutine.
 // The caller serializes all other methods.
 type Policy interface {
 	// SetRoster replaces the membership.
@@ -31,6 +31,8 @@ type Policy interface {
 	IsIsolated(now time.Time) bool
 	// GetStandbyShares returns where the region's viewers should resume if it fails, or nil.
 	GetStandbyShares() *StandbyShares
+	// GetSlowServers returns the servers of the region that are the last choice for new work.
+	GetSlowServers() *cluster.SlowServers
 	// RouteViewer chooses a server for one viewer of a stream that SetStream has recorded.
 	RouteViewer(now time.Time, random *rand.Rand, request RouteRequest) Decision
 	// ListEntryServers returns the healthy servers of region, as far as this node knows them.

@@ -31,19 +31,32 @@ func (r *planningRound) replaceUnresponsiveServers() {
 
 // replaceReplica starts a replica where a lookup of a displaced viewer would, unless a replica has capacity.
 func (r *planningRound) replaceReplica(stream *streamState) {
-	location := stream.location.Load()
-	if location == nil || r.policy.degraded.Load() {
+	l := r.newLookup(stream, ViewerDisplaced)
+	if l.location == nil || r.policy.degraded.Load() {
 		return
 	}
-	l := lookup{
-		RouteRequest: RouteRequest{Stream: stream.name, Kind: ViewerDisplaced},
-		policy:       r.policy, now: r.now, topology: r.topology, stream: stream, location: location,
-		mode: estimateMode{kind: ViewerDisplaced, bitrateBps: location.BitrateBps},
-	}
-	if replicas := stream.listServingReplicas(); l.chooseReplica(replicas) == nil {
-		if server := l.chooseNewReplicaServer(replicas, nil); server != nil {
+	l.preferPromptServers(r.policy.GetSlowServers() != nil, func() bool {
+		replicas := stream.listServingReplicas()
+		if l.chooseReplica(replicas) != nil {
+			return true
+		}
+		server := l.chooseNewReplicaServer(replicas, nil)
+		if server != nil {
 			r.commands = append(r.commands, l.holdReplica(server)...)
 			r.policy.activateStream(stream)
 		}
+		return server != nil
+	})
+}
+
+// newLookup returns a lookup without a viewer or a random source. Its location is nil if the stream has been removed.
+func (r *planningRound) newLookup(stream *streamState, kind ViewerKind) lookup {
+	l := lookup{
+		RouteRequest: RouteRequest{Stream: stream.name, Kind: kind},
+		policy:       r.policy, now: r.now, topology: r.topology, stream: stream, location: stream.location.Load(),
 	}
+	if l.location != nil {
+		l.mode = estimateMode{kind: kind, bitrateBps: l.location.BitrateBps}
+	}
+	return l
 }

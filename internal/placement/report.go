@@ -34,6 +34,8 @@ type ServerLoad struct {
 	AcceptsConnections bool
 	// IsCongested is true while viewers may be waiting for the server's CPU time.
 	IsCongested bool
+	// Slowness covers the process and its incoming link.
+	Slowness cluster.Slowness
 }
 
 // ReplicaReport is the state of one stream on one server.
@@ -79,6 +81,8 @@ type RegionSummary struct {
 type ServerBudget struct {
 	NewViewerFreeBps int64
 	DisplacedFreeBps int64
+	// IsSlow is true for a member of Policy.GetSlowServers.
+	IsSlow bool
 }
 
 // StreamLoad is the audience of one stream on one server.

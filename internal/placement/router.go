@@ -85,7 +85,12 @@ func (l *lookup) chooseTarget() Decision {
 		if l.IsReturning {
 			return Decision{Target: l.routeReturningViewer()}
 		}
-		if replica := l.chooseReplica(l.stream.listServingReplicas()); replica != nil {
+		var replica *replicaState
+		l.preferPromptServers(l.policy.GetSlowServers() != nil, func() bool {
+			replica = l.chooseReplica(l.stream.listServingReplicas())
+			return replica != nil
+		})
+		if replica != nil {
 			return Decision{Target: l.recordRedirect(replica.server)}
 		}
 		return Decision{}
@@ -211,8 +216,14 @@ func (l *lookup) selectMode(isOwnRegion, isViewerRegion, lastResort bool) estima
 // routeInRegion chooses a replica in this region, or a server that becomes one.
 func (l *lookup) routeInRegion() Decision {
 	replicas := l.stream.listServingReplicas()
-	replica := l.chooseReplica(replicas)
-	if server := l.chooseNewReplicaServer(replicas, replica); server != nil {
+	var replica *replicaState
+	var server *serverState
+	l.preferPromptServers(l.policy.GetSlowServers() != nil, func() bool {
+		replica = l.chooseReplica(replicas)
+		server = l.chooseNewReplicaServer(replicas, replica)
+		return replica != nil || server != nil
+	})
+	if server != nil {
 		commands := l.startReplica(server)
 		return Decision{Target: l.recordRedirect(server), HasReplica: len(commands) > 0, Commands: commands}
 	}

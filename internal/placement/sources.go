@@ -117,6 +117,7 @@ func (r *replicaState) isOrderedBefore(other *replicaState) bool {
 // rankSources returns the replicas from which replica can pull, best first: those within the
 // fan-out and depth limits, then those without a backlog, then the shallowest, then the least
 // loaded. A replica that is still starting qualifies if it is a root or precedes replica.
+// One on a slow server qualifies only if it is an origin, and then counts as beyond the fan-out limit.
 func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replicaState) []*replicaState {
 	type rankedSource struct {
 		replica          *replicaState
@@ -128,12 +129,16 @@ func (p *regionPolicy) rankSources(now instant, tree sourceTree, replica *replic
 	for _, candidate := range replica.stream.replicas {
 		root := tree.findRoot(candidate, replica)
 		if root == nil || candidate.draining || candidate.isStale(now) || !candidate.server.isUsable(now, p.areReportsLate(now)) ||
-			!candidate.current && candidate != root && !candidate.isOrderedBefore(replica) {
+			!candidate.current && candidate != root && !candidate.isOrderedBefore(replica) ||
+			candidate.server.isSlow.Load() && !candidate.isOrigin(tree.location) {
 			continue
 		}
 		source := rankedSource{replica: candidate, subscriberCount: tree.childCounts[candidate]}
 		source.backlogStepCount = int(candidate.server.backlog.getLinkTime(now) / sourceBacklogStep)
 		if source.subscriberCount >= p.settings.MaxFanOut {
+			source.limitCount++
+		}
+		if candidate.server.isSlow.Load() {
 			source.limitCount++
 		}
 		if candidate.depth >= p.settings.MaxDepth {
@@ -165,7 +170,7 @@ func (p *regionPolicy) planSourceChange(now instant, topology *topology, locatio
 	var misplaced []*replicaState
 	for _, replica := range stream.replicas {
 		switch {
-		case !replica.current || replica.draining || !replica.server.isAvailable(now):
+		case !replica.current || replica.draining || !replica.server.isAvailable(now) || replica.server.isSlow.Load() && !replica.isOrigin(location):
 		case replica.isOrigin(location) || topology.serversByID[replica.source] == nil:
 			if firstRoot == nil || replica.isOrigin(location) || !firstRoot.isOrigin(location) && replica.isOrderedBefore(firstRoot) {
 				firstRoot, replica = replica, firstRoot

@@ -39,6 +39,7 @@ type regionOffer struct {
 	expiresAt        instant
 	newViewerFreeBps int64
 	capacityBps      int64 // Of the region's live servers.
+	hasSlowServer    bool
 	// servers have free capacity. entryServers also has the full ones, which still redirect viewers.
 	servers, entryServers []*serverState
 	// cumulativeFreeBps sums the capacity for new viewers of servers, up to and including each index.
@@ -60,20 +61,21 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 	}
 	now, servers := p.convertTime(wallTime), p.topology.Load().servers
 	summary.RelayOffers = p.imports.getOfferPage(wallTime)
-	var fullServers []cluster.NodeID
+	var fullServers []*serverState
 	for _, index := range random.Perm(len(servers)) {
 		server := servers[index]
 		if !server.isAvailable(now) || !server.acceptsConnections() {
 			continue
 		}
 		if server.displacedFreeBps.Load() <= 0 {
-			fullServers = append(fullServers, server.id)
+			fullServers = append(fullServers, server)
 			continue
 		}
 		reserveBps := int64(localReserveShare * float64(server.capacityBps.Load()))
 		offered := ServerBudget{
 			NewViewerFreeBps: max(server.newViewerFreeBps.Load()-reserveBps, 0),
 			DisplacedFreeBps: server.displacedFreeBps.Load(),
+			IsSlow:           server.isSlow.Load(),
 		}
 		summary.NewViewerFreeBps += offered.NewViewerFreeBps
 		summary.DisplacedFreeBps += offered.DisplacedFreeBps
@@ -82,8 +84,8 @@ func (p *regionPolicy) SummarizeRegion(wallTime time.Time, random *rand.Rand) Re
 			summary.ServerBudgets = append(summary.ServerBudgets, offered)
 		}
 	}
-	for _, id := range fullServers[:min(len(fullServers), maxSummaryServers-len(summary.Servers))] {
-		summary.Servers, summary.ServerBudgets = append(summary.Servers, id), append(summary.ServerBudgets, ServerBudget{})
+	for _, server := range fullServers[:min(len(fullServers), maxSummaryServers-len(summary.Servers))] {
+		summary.Servers, summary.ServerBudgets = append(summary.Servers, server.id), append(summary.ServerBudgets, ServerBudget{IsSlow: server.isSlow.Load()})
 	}
 	return summary
 }
@@ -113,6 +115,8 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 		server.expiresAt.Store(int64(offer.expiresAt))
 		server.newViewerFreeBps.Store(offered.NewViewerFreeBps)
 		server.displacedFreeBps.Store(offered.DisplacedFreeBps)
+		server.isSlow.Store(offered.IsSlow)
+		offer.hasSlowServer = offer.hasSlowServer || offered.IsSlow
 	}
 	for _, member := range roster.ListMembers(cluster.RoleServer, summary.Region) {
 		if member.Live {
@@ -133,7 +137,11 @@ func (l *lookup) routeToOffer(offer *regionOffer, isViewerRegion bool) cluster.N
 	if l.mode.kind == ViewerNew && offer.newViewerFreeBps < l.location.BitrateBps {
 		return ""
 	}
-	server := l.chooseOfferedServer(offer)
+	var server *serverState
+	l.preferPromptServers(offer.hasSlowServer, func() bool {
+		server = l.chooseOfferedServer(offer)
+		return server != nil
+	})
 	if server == nil {
 		return ""
 	}

@@ -39,6 +39,8 @@ type StandbyAudience struct {
 	GroupCount int
 	// Shares are those of the region whose failure the far standbys cover. With nil, the nearest regions take all viewers.
 	Shares *StandbyShares
+	// SlowServers are standbys only if their region has no other.
+	SlowServers *cluster.SlowServers
 }
 
 // GetGroup returns the group of a viewer.
@@ -114,7 +116,7 @@ func (s *standbySelector) isEligible(member *cluster.Member) bool {
 func (s *standbySelector) addStandby(region string, isLost func(origin cluster.Member) bool) bool {
 	if s.usesGateways {
 		for _, id := range s.listGateways(region, isLost) {
-			if gateway, _ := s.roster.GetMember(id); s.isEligible(&gateway) {
+			if gateway, _ := s.roster.GetMember(id); s.isEligible(&gateway) && !s.SlowServers.ContainsServer(id) {
 				s.standbys = append(s.standbys, gateway)
 				return true
 			}
@@ -127,7 +129,11 @@ func (s *standbySelector) addStandby(region string, isLost func(origin cluster.M
 		member := &members[(s.key%uint64(len(members))+uint64(offset)*sampleStride)%uint64(len(members))]
 		if s.isEligible(member) {
 			sampledCount++
-			if score := computeWeightedScore(s.key, xxh3.HashString(string(member.ID)), float64(member.CapacityBps)); best == nil || score > bestScore {
+			score := computeWeightedScore(s.key, xxh3.HashString(string(member.ID)), float64(member.CapacityBps))
+			if s.SlowServers.ContainsServer(member.ID) {
+				score = 0
+			}
+			if best == nil || score > bestScore {
 				best, bestScore = member, score
 			}
 		}

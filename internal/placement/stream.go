@@ -49,7 +49,9 @@ type replicaState struct {
 	admittedCount   uint64
 	moveCharge      int64 // The move credits that the server has paid for the replica.
 
-	imported *importState // Only the serialized methods use it.
+	// Only the serialized methods use these.
+	imported     *importState
+	nextReliefAt instant // The earliest next call of relieveReplica.
 }
 
 const never = instant(math.MaxInt64)

@@ -28,6 +28,7 @@ type regionPolicy struct {
 	offersExpireAt         atomic.Int64 // An instant: the expiry of the newest summary, or 0.
 	reportsLateAt          atomic.Int64 // An instant. See measureLateness.
 	standbyShares          atomic.Pointer[StandbyShares]
+	slowServers            atomic.Pointer[cluster.SlowServers]
 	// degraded is true while most replicas of the region cannot prove their freshness.
 	degraded      atomic.Bool
 	recentViewers [recentViewerCount]atomic.Uint64 // The IDs of recently displaced viewers.

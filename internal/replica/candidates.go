@@ -62,7 +62,7 @@ func (r *Replica) listRelays(roster *cluster.Roster, origin cluster.NodeID) []cl
 	}
 	self, _ := roster.GetMember(r.hub.options.Self)
 	if gateways := placement.ListGateways(roster, origin, self.Region); !slices.Contains(gateways, self.ID) {
-		return gateways
+		return slices.DeleteFunc(gateways, r.hub.options.GetSlowServers().ContainsServer)
 	}
 	return nil
 }

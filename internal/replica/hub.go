@@ -59,6 +59,8 @@ type Options struct {
 	ResumeWaiters func(changed <-chan struct{}, added *segment.Segment)
 	// IsSaturated reports whether this server lacks CPU time. Nil means never.
 	IsSaturated func() bool
+	// GetSlowServers returns those of this region, which relay nothing. Nil means none.
+	GetSlowServers func() *cluster.SlowServers
 	// InspectFormat, unless nil, returns the Codecs, Width and Height of a segment's body, as far as it knows them.
 	InspectFormat func(body []byte) segment.Rendition
 	// Suspensions is from suspension.NewConfirmingDetector. Nil selects the clocks of the machine.
@@ -101,6 +103,9 @@ func New(options Options) *Hub {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsSaturated == nil {
 		options.IsSaturated = func() bool { return false }
+	}
+	if options.GetSlowServers == nil {
+		options.GetSlowServers = func() *cluster.SlowServers { return nil }
 	}
 	h := &Hub{
 		options:        options,

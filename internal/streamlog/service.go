@@ -116,7 +116,8 @@ type Service struct {
 	routes       *routeCache
 	holders      *holderPool
 	leaseAnswers leaseAnswers
-	takedowns    sync.Map // Stream name to metadata.Takedown.
+	takedowns    sync.Map      // Stream name to metadata.Takedown.
+	slowness     atomic.Uint32 // A cluster.Slowness.
 
 	// Heartbeats, saves and repair use separate connections, so that none waits for another.
 	control        *peer.Messenger
@@ -267,6 +268,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) handleTick(node *ownership.Node, now time.Time) {
 	node.ObserveQueueDelay(now, max(s.options.GetQueueDelay(), s.events.getDelay(classRequest)))
+	s.slowness.Store(uint32(node.GetSlowness(now)))
 	if !s.overload.observeTick(now, s.events.getBusyTime(), node.LacksCPU(now), node.CountStreams()) {
 		return
 	}
@@ -276,6 +278,9 @@ func (s *Service) handleTick(node *ownership.Node, now time.Time) {
 		s.options.Egress.PauseGrants(growth)
 	}
 }
+
+// GetSlowness returns that of this process at its last tick. It takes no lock.
+func (s *Service) GetSlowness() cluster.Slowness { return cluster.Slowness(s.slowness.Load()) }
 
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
 func (s *Service) GetCopyBps() (copyBps int64) {

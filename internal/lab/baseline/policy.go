@@ -242,6 +242,8 @@ func (p *policy) IsIsolated(time.Time) bool { return false }
 // GetStandbyShares is always nil, so the nearest region takes the viewers of a failed one.
 func (p *policy) GetStandbyShares() *placement.StandbyShares { return nil }
 
+func (p *policy) GetSlowServers() *cluster.SlowServers { return nil }
+
 // ChooseSources never returns a replica deeper than one hop, so sources cannot form a cycle.
 func (p *policy) ChooseSources(now time.Time, random *rand.Rand, stream string, id cluster.NodeID) []cluster.NodeID {
 	p.mu.Lock()

@@ -26,7 +26,7 @@ const (
 )
 
 // listServers returns the servers to try, in an order that is stable for one stream: the owner if
-// it is in this region, the region's other servers, and those of other regions. Servers with
+// it is in this region, the region's other servers with the slow ones last, and those of other regions. Servers with
 // overdue reports come last. The owner of another region is left to a server, which can take over
 // if the owner has failed. If needsEtcd, the servers that hold their leases come first.
 func (f *forwarder) listServers(stream string, needsEtcd bool) []cluster.NodeID {
@@ -55,9 +55,12 @@ func (f *forwarder) rankServers(stream string) iter.Seq[cluster.NodeID] {
 				return
 			}
 		}
-		for _, member := range cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)) {
-			if !member.Draining && !yield(member.ID) {
-				return
+		members, slowServers := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)), f.options.Policy.GetSlowServers()
+		for _, isSlow := range []bool{false, true} {
+			for _, member := range members {
+				if !member.Draining && slowServers.ContainsServer(member.ID) == isSlow && !yield(member.ID) {
+					return
+				}
 			}
 		}
 		for _, region := range roster.ListNearestRegions(ownRegion) {

@@ -159,6 +159,7 @@ type fakeServer struct {
 	restartReserveBps   atomic.Int64
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
+	networkDelay        atomic.Int64 // A time.Duration.
 	prefetchCount       atomic.Int64
 	// While refusesUploads is true, each request gets no-capacity and counts in refusedUploadCount.
 	refusesUploads     atomic.Bool
@@ -328,6 +329,7 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 		Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
 		AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
 		IsCongested:        server.isCongested.Load,
+		GetNetworkDelay:    func() time.Duration { return time.Duration(server.networkDelay.Load()) },
 	})
 	listener := network.Listen(directory.HTTPProtocol)
 	peertest.StartService(f.t, func(ctx context.Context) error {

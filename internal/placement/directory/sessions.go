@@ -86,6 +86,7 @@ func (s *Service) sendSessionCommands(ctx context.Context, stream directorypb.Di
 		err := stream.Send(&directorypb.Command{
 			Isolated: s.options.Policy.IsIsolated(sentAt), AdmissionHolds: &directorypb.AdmissionHolds{RemainingNanoseconds: holds},
 			StandbyShares: wire.EncodeShares(s.options.Policy.GetStandbyShares()),
+			SlowServers:   wire.ConvertIDs[string](s.options.Policy.GetSlowServers().ListIDs()),
 			LacksReports:  s.lacksReports(current), LacksSummaries: s.lacksSummaries(),
 		})
 		for isDue := false; err == nil && !isDue; {
@@ -166,7 +167,7 @@ func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
 func (s *Service) DescribeAudience(key cluster.ReplicaKey, server cluster.NodeID) placement.StandbyAudience {
 	stream := string(key)
 	audience := placement.StandbyAudience{Location: s.GetLocation(stream), Server: server, Shares: s.options.Policy.GetStandbyShares()}
-	audience.Location.Stream = stream
+	audience.Location.Stream, audience.SlowServers = stream, s.options.Policy.GetSlowServers()
 	member, _ := s.options.Metadata.GetRoster().GetMember(server)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

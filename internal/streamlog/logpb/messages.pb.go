@@ -766,10 +766,10 @@ type Message struct {
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// In a pong and a prepared: why the sender's disk cannot store segments, or empty.
 	DiskFault string `protobuf:"bytes,50,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
-	// In a pong and a prepared: the sender has recently stalled repeatedly or lacked CPU time.
-	IsSenderSlow  bool `protobuf:"varint,51,opt,name=is_sender_slow,json=isSenderSlow,proto3" json:"is_sender_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a pong and a prepared: the sender's cluster.Slowness.
+	SenderSlowness uint32 `protobuf:"varint,51,opt,name=sender_slowness,json=senderSlowness,proto3" json:"sender_slowness,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -1003,11 +1003,11 @@ func (x *Message) GetDiskFault() string {
 	return ""
 }
 
-func (x *Message) GetIsSenderSlow() bool {
+func (x *Message) GetSenderSlowness() uint32 {
 	if x != nil {
-		return x.IsSenderSlow
+		return x.SenderSlowness
 	}
-	return false
+	return 0
 }
 
 type isMessage_Kind interface {
@@ -1868,9 +1868,11 @@ type Prepared struct {
 	// Monotonic time since the start of the sender.
 	SentNanos int64 `protobuf:"varint,6,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
 	// The sender's disk fails reads, so it becomes a holder only if no other server can.
-	HasReadFault  bool `protobuf:"varint,7,opt,name=has_read_fault,json=hasReadFault,proto3" json:"has_read_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasReadFault bool `protobuf:"varint,7,opt,name=has_read_fault,json=hasReadFault,proto3" json:"has_read_fault,omitempty"`
+	// From a holder: the number of streams that it holds with each server.
+	SharedStreamCounts map[string]uint32 `protobuf:"bytes,30,rep,name=shared_stream_counts,json=sharedStreamCounts,proto3" json:"shared_stream_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Prepared) Reset() {
@@ -1950,6 +1952,13 @@ func (x *Prepared) GetHasReadFault() bool {
 		return x.HasReadFault
 	}
 	return false
+}
+
+func (x *Prepared) GetSharedStreamCounts() map[string]uint32 {
+	if x != nil {
+		return x.SharedStreamCounts
+	}
+	return nil
 }
 
 // Activate announces a swapped record. A receiver whose state has another state_id reads the
@@ -2839,7 +2848,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +
 	"min_number\x18\x02 \x01(\x04R\tminNumber\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc2\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc5\n" +
 	"\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
@@ -2872,8 +2881,8 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\rlease_request\x18\x1e \x01(\v2\x1c.bitlark.ingest.LeaseRequestH\x00R\fleaseRequest\x12@\n" +
 	"\flease_answer\x18\x1f \x01(\v2\x1b.bitlark.ingest.LeaseAnswerH\x00R\vleaseAnswer\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x182 \x01(\tR\tdiskFault\x12$\n" +
-	"\x0eis_sender_slow\x183 \x01(\bR\fisSenderSlowB\x06\n" +
+	"disk_fault\x182 \x01(\tR\tdiskFault\x12'\n" +
+	"\x0fsender_slowness\x183 \x01(\rR\x0esenderSlownessB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb7\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
@@ -2926,7 +2935,7 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\aPrepare\x12+\n" +
 	"\x04tail\x18\x01 \x01(\v2\x17.bitlark.ingest.SegmentR\x04tail\x12$\n" +
 	"\x0etail_age_nanos\x18\x02 \x01(\x03R\ftailAgeNanos\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe1\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x8c\x03\n" +
 	"\bPrepared\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x19\n" +
@@ -2936,7 +2945,11 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"\rtail_position\x18\x05 \x01(\x04R\ftailPosition\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x06 \x01(\x03R\tsentNanos\x12$\n" +
-	"\x0ehas_read_fault\x18\a \x01(\bR\fhasReadFault\"\x89\x01\n" +
+	"\x0ehas_read_fault\x18\a \x01(\bR\fhasReadFault\x12b\n" +
+	"\x14shared_stream_counts\x18\x1e \x03(\v20.bitlark.ingest.Prepared.SharedStreamCountsEntryR\x12sharedStreamCounts\x1aE\n" +
+	"\x17SharedStreamCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x89\x01\n" +
 	"\bActivate\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x06R\astateId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x1f\n" +
@@ -3025,7 +3038,7 @@ func file_internal_streamlog_logpb_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_streamlog_logpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(EpochState)(0),                   // 0: bitlark.ingest.EpochState
 	(*Segment)(nil),                   // 1: bitlark.ingest.Segment
@@ -3059,12 +3072,13 @@ var file_internal_streamlog_logpb_messages_proto_goTypes = []any{
 	(*Fetched)(nil),                   // 29: bitlark.ingest.Fetched
 	(*LeaseRequest)(nil),              // 30: bitlark.ingest.LeaseRequest
 	(*LeaseAnswer)(nil),               // 31: bitlark.ingest.LeaseAnswer
-	nil,                               // 32: bitlark.ingest.LeaseAnswer.PoliciesEntry
-	(*segmentpb.Timeline)(nil),        // 33: bitlark.segment.Timeline
-	(*accesspb.Policy)(nil),           // 34: bitlark.access.Policy
+	nil,                               // 32: bitlark.ingest.Prepared.SharedStreamCountsEntry
+	nil,                               // 33: bitlark.ingest.LeaseAnswer.PoliciesEntry
+	(*segmentpb.Timeline)(nil),        // 34: bitlark.segment.Timeline
+	(*accesspb.Policy)(nil),           // 35: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
-	33, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
+	34, // 0: bitlark.ingest.Segment.timeline:type_name -> bitlark.segment.Timeline
 	3,  // 1: bitlark.ingest.Segment.parts:type_name -> bitlark.ingest.Part
 	4,  // 2: bitlark.ingest.Segment.open:type_name -> bitlark.ingest.OpenSegment
 	1,  // 3: bitlark.ingest.Segment.rendition_tails:type_name -> bitlark.ingest.Segment
@@ -3098,18 +3112,19 @@ var file_internal_streamlog_logpb_messages_proto_depIdxs = []int32{
 	0,  // 31: bitlark.ingest.StreamStatus.state:type_name -> bitlark.ingest.EpochState
 	1,  // 32: bitlark.ingest.Append.segment:type_name -> bitlark.ingest.Segment
 	1,  // 33: bitlark.ingest.Prepare.tail:type_name -> bitlark.ingest.Segment
-	1,  // 34: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
-	1,  // 35: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
-	27, // 36: bitlark.ingest.CopyOffer.runs:type_name -> bitlark.ingest.EntryRun
-	1,  // 37: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
-	30, // 38: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
-	32, // 39: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
-	34, // 40: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	32, // 34: bitlark.ingest.Prepared.shared_stream_counts:type_name -> bitlark.ingest.Prepared.SharedStreamCountsEntry
+	1,  // 35: bitlark.ingest.TailReport.newest:type_name -> bitlark.ingest.Segment
+	1,  // 36: bitlark.ingest.Assignment.segment:type_name -> bitlark.ingest.Segment
+	27, // 37: bitlark.ingest.CopyOffer.runs:type_name -> bitlark.ingest.EntryRun
+	1,  // 38: bitlark.ingest.Fetched.segment:type_name -> bitlark.ingest.Segment
+	30, // 39: bitlark.ingest.LeaseAnswer.request:type_name -> bitlark.ingest.LeaseRequest
+	33, // 40: bitlark.ingest.LeaseAnswer.policies:type_name -> bitlark.ingest.LeaseAnswer.PoliciesEntry
+	35, // 41: bitlark.ingest.LeaseAnswer.PoliciesEntry.value:type_name -> bitlark.access.Policy
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_streamlog_logpb_messages_proto_init() }
@@ -3145,7 +3160,7 @@ func file_internal_streamlog_logpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_messages_proto_rawDesc), len(file_internal_streamlog_logpb_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

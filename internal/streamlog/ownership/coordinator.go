@@ -19,12 +19,14 @@ type coordinator struct {
 	votersTicket ticket
 	// nextReadFaultHandoverAt follows an attempt that has found no successor.
 	nextReadFaultHandoverAt time.Time
+	// slowReplacementEndsAt is zero unless planSlowReplacement has selected the stream in this epoch.
+	slowReplacementEndsAt time.Time
 	// advancedRoster is not newer than any roster that the last advanceState has read.
 	advancedRoster *cluster.Roster
 }
 
 func (co *coordinator) enterEpoch(previous metadata.StreamRecord) {
-	co.transition, co.votersDueAt = nil, time.Time{}
+	co.transition, co.votersDueAt, co.slowReplacementEndsAt = nil, time.Time{}, time.Time{}
 	if record := co.stream.record; record.Owner != previous.Owner || record.Backup != previous.Backup {
 		co.rebalanceAt = time.Time{}
 	}
@@ -70,7 +72,7 @@ func (co *coordinator) findReason() Reason {
 		return ReasonBroadcast
 	case s.recoverer.resolution != nil && s.appender.pending == nil:
 		return ReasonResolve
-	case co.isRebalanceDue():
+	case co.isRebalanceDue() || co.isReplacingSlowPartner():
 		return ReasonRebalance
 	case co.isReadFaultHandoverDue():
 		return ReasonHandover
@@ -191,11 +193,10 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	s := co.stream
 	n, t := s.node, co.transition
 	t.roster = n.membership.GetRoster()
-	getRanking := func(ownerID cluster.NodeID) []cluster.NodeID { return s.rankBackupsWithinLinks(t.roster, ownerID) }
 	preferred := co.listPreferredHolders()
 	owners := slices.Concat(preferred, s.listSubstituteOwners(t.roster), []cluster.NodeID{n.self.ID})
 	if !n.canHold() || n.hasReadFault() {
-		owners = append(owners, getRanking(n.self.ID)...)
+		owners = append(owners, s.rankBackupsWithinLinks(t.roster, n.self.ID, nil)...)
 	}
 	owner = co.selectCandidate(owners, tail)
 	if owner == nil {
@@ -208,11 +209,16 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 		member, found := t.roster.GetMember(id)
 		return !found || !isAllowed(member)
 	})
+	// The loads are computed once, because a ranking that changed would prepare one candidate after another.
+	isFirstChoice := len(backups) == 0 && owner.backupLoads == nil && owner.sharedStreamCounts != nil
+	if isFirstChoice {
+		owner.backupLoads = n.partnerLoads.computeLoads(n.now, owner.holder.ID, owner.sharedStreamCounts)
+	}
 	var suspected []cluster.NodeID
-	for _, id := range getRanking(owner.holder.ID) {
+	for _, id := range s.rankBackupsWithinLinks(t.roster, owner.holder.ID, owner.backupLoads) {
 		switch {
 		case slices.Contains(backups, id):
-		case n.isSuspected(id) || (s.role != roleNone && id == s.getPartner().ID):
+		case n.isSuspectedCandidate(t.roster, id) || (s.role != roleNone && id == s.getPartner().ID):
 			suspected = append(suspected, id)
 		default:
 			backups = append(backups, id)
@@ -221,6 +227,12 @@ func (co *coordinator) selectHolders(tail *unsavedEntry) (owner, backup *candida
 	backups = append(backups, suspected...)
 	if co.findReason() == ReasonRebalance && co.isRegionMoveDue() {
 		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return shareRegion(t.roster, id, owner.holder.ID) })
+	}
+	if co.findReason() == ReasonRebalance && s.sealReason == reasonNone && co.isReplacingSlowPartner() {
+		backups = slices.DeleteFunc(backups, func(id cluster.NodeID) bool { return s.isNoBetterThanSlowPartner(t.roster, id) })
+	}
+	if isFirstChoice && len(backups) > 0 {
+		n.partnerLoads.recordChoice(n.now, owner.holder.ID, backups[0])
 	}
 	backup = co.selectCandidate(backups, tail)
 	if backup == nil {
@@ -241,7 +253,8 @@ func (co *coordinator) listPreferredHolders() []cluster.NodeID {
 		}
 	} else if s.role != roleNone {
 		ids = append(ids, s.node.self.ID)
-		if !s.detector.hasPartnerFailed() || (s.detector.partnerRestarted && !s.node.isSuspected(s.getPartner().ID)) {
+		if !s.detector.hasPartnerFailed() && !co.isReplacingSlowPartner() ||
+			(s.detector.partnerRestarted && !s.node.isSuspected(s.getPartner().ID)) {
 			ids = append(ids, s.getPartner().ID)
 		}
 	}

@@ -70,7 +70,9 @@
 // server. In a cluster of one failure domain, saves wait when another domain starts, until the backup has moved there.
 //
 // A server that has recently stalled repeatedly or lacked CPU time, while most others have not, is the last choice as a
-// new backup. It prefers another server of its region as the owner of a stream without holders (slowservers.go).
+// new backup. It prefers another server of its region as the owner of a stream without holders. While that state lasts, each
+// partner replaces it in one stream in each slowReplacementInterval (slowservers.go). The replacement of a holder prefers the
+// servers with which the owner shares the fewest streams (partnerload.go).
 //
 // A part waits for its predecessor. The next entry takes all waiting parts of the segment, so saves keep up with a
 // distant backup. A segment is open until an entry closes it with the digest. Each entry carries the hash state, so a
@@ -116,8 +118,8 @@
 //     needs a new epoch and has not reached etcd for isolationTimeout. A failed read, if a working disk can take over.
 //   - broadcast: A broadcast starts, is deleted, gets its EXT-X-ENDLIST, or has not uploaded for broadcastTimeout. A
 //     failure that may have blocked uploads postpones that timeout.
-//   - rebalance: The backup can leave the owner's failure domain or region, or a voter has voted for a forced failover
-//     that did not happen.
+//   - rebalance: The backup can leave the owner's failure domain or region, a voter has voted for a forced failover
+//     that did not happen, or a prompt server can replace a slow holder.
 //   - retire: The last segment of an ended broadcast has expired.
 //
 // # Voters

@@ -55,7 +55,7 @@ const (
 	ReasonFailover Reason = "failover"
 	// ReasonHandover is a holder that is draining or cannot write.
 	ReasonHandover Reason = "handover"
-	// ReasonRebalance is a backup in the owner's region, while another region has room for it.
+	// ReasonRebalance is a backup in the owner's region, while another region has room for it, or a holder whose slowness lasts.
 	ReasonRebalance Reason = "rebalance"
 	// ReasonRestart is the restart of both holders, with both tails read.
 	ReasonRestart Reason = "restart"

@@ -17,8 +17,9 @@ type peer struct {
 	lastPingAt time.Time
 	// answeredPingAt is the send time of the newest answered ping.
 	answeredPingAt time.Time
-	// pongAt is the arrival time of the newest pong.
+	// pongAt is the arrival time of the newest pong, and bootID is its sender.
 	pongAt    time.Time
+	bootID    cluster.BootID
 	roundTrip decayingMax
 	// baseRoundTrip is the latest round trip, or the shortest during a repair from this peer, which may congest the path.
 	baseRoundTrip time.Duration
@@ -45,6 +46,16 @@ func (n *Node) openPeer(id cluster.NodeID) *peer {
 func (n *Node) isSuspected(id cluster.NodeID) bool {
 	p := n.peers[id]
 	return p != nil && (p.disconnected || (!p.answeredPingAt.IsZero() && p.lastPingAt.Sub(p.answeredPingAt) >= silenceTimeout))
+}
+
+// isSuspectedCandidate is isSuspected, unless roster shows a new process of server id. Nobody pings that one, so no pong would
+// end the suspicion.
+func (n *Node) isSuspectedCandidate(roster *cluster.Roster, id cluster.NodeID) bool {
+	if !n.isSuspected(id) {
+		return false
+	}
+	member, _ := roster.GetMember(id)
+	return !member.Live || n.peers[id].bootID == 0 || n.peers[id].bootID == member.BootID
 }
 
 // getSilenceTimeout returns the timeout for server id, damped by recent round trips and by recent stalls of this process.
@@ -154,6 +165,7 @@ func (n *Node) handlePong(from cluster.NodeID, pong *logpb.Pong) {
 	sender, p := metadata.Holder{ID: from, BootID: cluster.BootID(pong.BootId)}, n.openPeer(from)
 	p.answeredPingAt, p.disconnected = timing.GetLater(p.answeredPingAt, sentAt), false
 	p.pongAt, n.saturation.answeredPingAt = n.now, timing.GetLater(n.saturation.answeredPingAt, sentAt)
+	p.bootID = sender.BootID
 	roundTrip := n.now.Sub(sentAt)
 	p.roundTrip.observeDelay(n.now, roundTrip)
 	if p.repairRates.neededBps == 0 || p.baseRoundTrip == 0 || roundTrip < p.baseRoundTrip {

@@ -74,6 +74,7 @@ type Node struct {
 	assignments          map[string][]assignment // By stream, oldest first.
 	assignmentsScannedAt time.Time
 	backups              backupCache
+	partnerLoads         partnerLoads
 	voters               voterCache
 	observers            pairCache[[]cluster.NodeID]
 	ballots              map[string]ballot // By stream.
@@ -126,7 +127,7 @@ func NewNode(now time.Time, options Options) (*Node, error) {
 		retainedSections:   make(map[string]*sectionIndex),
 		disk:               diskHealth{writes: make(map[segmentlog.Key]time.Time), failedWrites: make(map[segmentlog.Key]time.Time)},
 		ballots:            make(map[string]ballot),
-		slowServers:        slowServers{observedAt: now, reports: make(map[cluster.NodeID]slownessReport)},
+		slowServers:        slowServers{detector: cluster.NewSlownessDetector(now), reports: make(map[cluster.NodeID]slownessReport)},
 		budgets:            newBudgets(),
 		repairWrites:       newRepairWrites(),
 	}
@@ -164,6 +165,7 @@ func (n *Node) HandleTick(now time.Time) {
 	}
 	n.refillBudgets()
 	n.refillIncomingBudget()
+	n.planSlowReplacement()
 	for _, s := range n.streams {
 		s.advanceUnlessSteady()
 	}
@@ -194,7 +196,7 @@ func (n *Node) HandleMessage(now time.Time, from cluster.NodeID, message *logpb.
 func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payload []byte) *stream {
 	if hasDiskReport(message) {
 		n.HandleDiskReport(from, message.DiskFault)
-		n.recordSlowness(from, message.IsSenderSlow)
+		n.recordSlowness(from, cluster.Slowness(message.SenderSlowness))
 	}
 	switch kind := message.Kind.(type) {
 	case *logpb.Message_Ping:
@@ -281,7 +283,7 @@ func (n *Node) endEvent(s *stream) {
 
 func (n *Node) sendMessage(to cluster.NodeID, message *logpb.Message, payload []byte) {
 	if hasDiskReport(message) {
-		message.DiskFault, message.IsSenderSlow = n.disk.getBlockingFault(n.now), n.isSlow()
+		message.DiskFault, message.SenderSlowness = n.disk.getBlockingFault(n.now), uint32(n.GetSlowness(n.now))
 	}
 	if to == n.self.ID {
 		n.loopback = append(n.loopback, envelope{message, payload})

@@ -69,6 +69,9 @@ func (p *participant) answerPrepares() {
 			TailPosition: pending.tail.position,
 			SentNanos:    int64(s.node.now.Sub(s.node.startedAt)),
 		}
+		if s.role != roleNone {
+			prepared.SharedStreamCounts = s.node.countSharedStreams()
+		}
 		s.sendMessage(pending.coordinator, &logpb.Message{Kind: &logpb.Message_Prepared{Prepared: prepared}}, nil)
 		return true
 	})

@@ -15,7 +15,7 @@ func TestBackupsFollowTheCostsAndCapacitiesOfLinks(t *testing.T) {
 	counts := make(map[string]int)
 	for index := range 90 {
 		s := &stream{node: n, name: fmt.Sprint(index)}
-		backup := s.rankBackupsWithinLinks(roster, "r0-s00")[0]
+		backup := s.rankBackupsWithinLinks(roster, "r0-s00", nil)[0]
 		s.record = metadata.StreamRecord{Live: true, BitrateBps: 1e6, Owner: metadata.Holder{ID: "r0-s00"}, Backup: metadata.Holder{ID: backup}}
 		n.streams = append(n.streams, s)
 		counts[roster.GetRegion(backup)]++

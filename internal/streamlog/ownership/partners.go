@@ -36,10 +36,18 @@ func (c backupCandidates) rankBackups(stream string) []cluster.NodeID {
 
 // rankBackupsWithinLinks is rankBackups for an epoch of ownerID, with the candidates last whose link is full of saves.
 // Only an owner itself knows its other streams. Slow servers are last among the remote candidates, and among the local ones.
-func (s *stream) rankBackupsWithinLinks(roster *cluster.Roster, ownerID cluster.NodeID) []cluster.NodeID {
+// loads is a result of computeLoads, or nil.
+func (s *stream) rankBackupsWithinLinks(roster *cluster.Roster, ownerID cluster.NodeID, loads map[cluster.NodeID]int) []cluster.NodeID {
 	n := s.node
 	candidates := n.backups.getCandidates(roster, ownerID)
 	ranking := candidates.rankBackups(s.name)
+	if loads != nil {
+		replacedID := s.record.Owner.ID
+		if replacedID == ownerID {
+			replacedID = s.record.Backup.ID
+		}
+		candidates.sortByLoad(roster, ranking, loads, replacedID)
+	}
 	remoteCount, slowIDs := len(candidates.partners)+len(candidates.distant), n.listSlowServers()
 	demoteServers(ranking[:remoteCount], slowIDs)
 	demoteServers(ranking[remoteCount:remoteCount+len(candidates.local)], slowIDs)

@@ -26,6 +26,9 @@ type candidate struct {
 	preparedNanos int64
 	refused       bool
 	hasReadFault  bool
+	// sharedStreamCounts is nil unless the candidate is a holder. backupLoads is nil until it needs a new backup.
+	sharedStreamCounts map[string]uint32
+	backupLoads        map[cluster.NodeID]int
 }
 
 // selectCandidate returns the best server of ranking that is prepared and stores tail, or nil. It
@@ -110,7 +113,7 @@ func (co *coordinator) handlePrepared(from cluster.NodeID, prepared *logpb.Prepa
 		c.storedTail = tail
 	}
 	c.holder.BootID = cluster.BootID(prepared.BootId)
-	c.stateID = prepared.StateId
+	c.stateID, c.sharedStreamCounts = prepared.StateId, prepared.SharedStreamCounts
 	c.preparedAt = s.node.now
 	c.preparedNanos = prepared.SentNanos
 }

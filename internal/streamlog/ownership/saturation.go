@@ -16,7 +16,7 @@ type saturation struct {
 
 // ObserveQueueDelay reports how long events currently wait for a processor in this process.
 func (n *Node) ObserveQueueDelay(now time.Time, delay time.Duration) {
-	n.slowServers.observeTick(now, delay)
+	n.slowServers.detector.RecordSample(now, delay)
 	if delay <= TickInterval {
 		n.saturation.shortQueueAt = now
 	} else if now.Sub(n.saturation.shortQueueAt) > stallThreshold {

@@ -8,57 +8,40 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// A server that repeatedly stalls or lacks CPU time still answers pings, so no failover replaces it. It reports that state in
-// each Pong and Prepared, and is the last choice as a new holder. It refuses nothing and keeps its roles.
-// See journal/bug-slow-server-gets-new-broadcasts.md.
-const (
-	// A server is slow from when its lost time exceeds maxLostTime, until slowStateLifetime after the last such loss.
-	maxLostTime       = 2 * time.Second
-	slowStateLifetime = 30 * time.Second
-	// maxLostTimePerStall makes at least three stalls necessary, however long they are.
-	maxLostTimePerStall = maxLostTime / 2
-	// lostTimeDecayRatio is the elapsed time that lowers the lost time by one unit of time.
-	lostTimeDecayRatio = 10
-	// The ranking changes only while one server, or at most one of minServersPerSlowServer, is slow.
-	minServersPerSlowServer = 3
-)
+// A slow server reports its cluster.Slowness in each Pong and Prepared. It refuses nothing, and is the last choice as a new
+// holder. While its slowness lasts, its partners replace it, because a stall between a seal and the swap would stop the stream.
+// See journal/slow-servers.md.
+
+// slowReplacementInterval is the least time between two such replacements by one server.
+const slowReplacementInterval = rebalanceTimeout + time.Second
 
 // slowServers has the state of this server, and the recent reports of others.
 type slowServers struct {
-	// lostTime is the decaying sum of the time in which this process did not run, or had a queue of over TickInterval.
-	lostTime   time.Duration
-	observedAt time.Time
-	slowUntil  time.Time
-	reports    map[cluster.NodeID]slownessReport
+	detector          cluster.SlownessDetector
+	reports           map[cluster.NodeID]slownessReport
+	nextReplacementAt time.Time
 }
 
 type slownessReport struct {
-	isSlow    bool
+	slowness  cluster.Slowness
 	expiresAt time.Time
 }
 
-// observeTick updates lostTime. queueDelay is the argument of Node.ObserveQueueDelay.
-func (s *slowServers) observeTick(now time.Time, queueDelay time.Duration) {
-	elapsed := now.Sub(s.observedAt)
-	s.observedAt, s.lostTime = now, max(s.lostTime-elapsed/lostTimeDecayRatio, 0)
-	if elapsed <= stallThreshold && queueDelay <= TickInterval {
-		return
-	}
-	if s.lostTime += min(elapsed, maxLostTimePerStall); s.lostTime > maxLostTime {
-		s.lostTime, s.slowUntil = min(s.lostTime, maxLostTime+maxLostTimePerStall), now.Add(slowStateLifetime)
-	}
+// GetSlowness returns what ObserveQueueDelay has found.
+func (n *Node) GetSlowness(now time.Time) cluster.Slowness {
+	return n.slowServers.detector.GetSlowness(now)
 }
 
-func (n *Node) isSlow() bool { return n.now.Before(n.slowServers.slowUntil) }
+func (n *Node) isSlow() bool { return n.GetSlowness(n.now) != cluster.SlownessNone }
 
 // recordSlowness stores the report of server id. One that is not slow expires sooner, because it would hide a general overload.
-func (n *Node) recordSlowness(id cluster.NodeID, isSlow bool) {
+func (n *Node) recordSlowness(id cluster.NodeID, slowness cluster.Slowness) {
 	lifetime := idleStateLifetime
-	if isSlow {
-		lifetime = slowStateLifetime
+	if slowness != cluster.SlownessNone {
+		lifetime = cluster.SlownessLifetime
 	}
 	if id != n.self.ID {
-		n.slowServers.reports[id] = slownessReport{isSlow, n.now.Add(lifetime)}
+		n.slowServers.reports[id] = slownessReport{slowness, n.now.Add(lifetime)}
 	}
 }
 
@@ -68,17 +51,60 @@ func (n *Node) listSlowServers() (slowIDs []cluster.NodeID) {
 	reports := n.slowServers.reports
 	maps.DeleteFunc(reports, func(_ cluster.NodeID, report slownessReport) bool { return !n.now.Before(report.expiresAt) })
 	for id, report := range reports {
-		if report.isSlow {
+		if report.slowness != cluster.SlownessNone {
 			slowIDs = append(slowIDs, id)
 		}
 	}
 	if n.isSlow() {
 		slowIDs = append(slowIDs, n.self.ID)
 	}
-	if len(reports) == 0 || len(slowIDs) > max((len(reports)+1)/minServersPerSlowServer, 1) {
+	if !cluster.AreSlowServersFew(len(slowIDs), len(reports)+1) {
 		return nil
 	}
 	return slowIDs
+}
+
+// planSlowReplacement selects one running broadcast whose partner's slowness lasts. Each replacement copies a window, so none
+// starts while this server lacks CPU time, or takes part in a repair with a prompt partner.
+func (n *Node) planSlowReplacement() {
+	state := &n.slowServers
+	if n.now.Before(state.nextReplacementAt) {
+		return
+	}
+	state.nextReplacementAt = n.now.Add(pingInterval)
+	if len(n.listSlowServers()) == 0 || n.lacksCPU() || !n.canHold() || n.hasReadFault() || !n.hasLease() {
+		return
+	}
+	var streams []*stream
+	for _, s := range n.streams {
+		if s.role == roleNone {
+			continue
+		}
+		switch slowness := state.reports[s.getPartner().ID].slowness; {
+		case slowness == cluster.SlownessNone && (s.repair.countFetchable() > 0 || !s.repair.loss.partnerLacksSince.IsZero()):
+			return
+		case slowness == cluster.SlownessLasting && s.isOpen() && s.isUploading() && s.repair.countMissing() == 0:
+			streams = append(streams, s)
+		}
+	}
+	if len(streams) > 0 { // A draw, so that a stream without a successor blocks no other.
+		streams[n.random.IntN(len(streams))].coordinator.slowReplacementEndsAt = n.now.Add(rebalanceTimeout)
+		state.nextReplacementAt = n.now.Add(slowReplacementInterval)
+	}
+}
+
+// isReplacingSlowPartner reports whether planSlowReplacement has selected the stream, and the attempt runs or has sealed the epoch.
+func (co *coordinator) isReplacingSlowPartner() bool {
+	s := co.stream
+	return s.node.now.Before(co.slowReplacementEndsAt) || s.sealReason == ReasonRebalance && !co.slowReplacementEndsAt.IsZero()
+}
+
+// isNoBetterThanSlowPartner reports whether server id may be slow or silent too, or would put both copies into one region.
+func (s *stream) isNoBetterThanSlowPartner(roster *cluster.Roster, id cluster.NodeID) bool {
+	n, partnerID := s.node, s.getPartner().ID
+	member, _ := roster.GetMember(id)
+	return id == partnerID || !member.Live || n.slowServers.reports[id].slowness != cluster.SlownessNone || n.isSuspected(id) ||
+		shareRegion(roster, id, n.self.ID) && !shareRegion(roster, partnerID, n.self.ID)
 }
 
 // demoteServers moves the members of demotedIDs to the end of ranking, and otherwise keeps its order.

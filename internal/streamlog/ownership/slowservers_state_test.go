@@ -28,11 +28,15 @@ func TestSlowServersAreListedOnlyWhileTheyAreFew(t *testing.T) {
 		expectedCount        int
 	}{
 		{1, 1, 0, 1}, {2, 2, 0, 0}, {11, 4, 0, 4}, {11, 5, 0, 0}, {11, 11, 0, 0},
-		{11, 1, slowStateLifetime - time.Second, 1}, {11, 1, slowStateLifetime, 0}, {11, 4, idleStateLifetime, 0},
+		{11, 1, cluster.SlownessLifetime - time.Second, 1}, {11, 1, cluster.SlownessLifetime, 0}, {11, 4, idleStateLifetime, 0},
 	} {
 		n, _ := NewNode(time.Now(), Options{})
 		for index := range test.peerCount {
-			n.recordSlowness(cluster.NodeID(fmt.Sprint(index)), index < test.slowCount)
+			slowness := cluster.SlownessNone
+			if index < test.slowCount {
+				slowness = cluster.SlownessRecent
+			}
+			n.recordSlowness(cluster.NodeID(fmt.Sprint(index)), slowness)
 		}
 		n.now = n.now.Add(test.reportAge)
 		if actual := n.listSlowServers(); len(actual) != test.expectedCount {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // stallServers pauses servers for 0.6 s of each second, which is too short for a failover.
@@ -119,17 +118,39 @@ func TestFailoverSelectsNoSlowBackup(t *testing.T) {
 }
 
 func TestServerThatStallsRepeatedlyLosesItsStreams(t *testing.T) {
-	sim := newSimulation(1, 3, 6)
-	sim.startBroadcaster(0, false)
-	sim.runFor(5 * time.Second)
-	owner := sim.findServer(sim.record.Owner.ID)
-	sim.stallServers(time.Minute, owner)
-	if sim.hasReportedViolation() {
-		t.Fatal(strings.Join(sim.trace, "\n"))
-	}
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if slices.Contains(sim.listHolders(), owner) {
-			t.Errorf("%s is a holder after a minute of stalls, expected its replacement", owner.member.ID)
+	for index, role := range []string{"owner", "backup"} {
+		sim := newSimulation(1, 3, 6)
+		sim.startBroadcaster(0, false)
+		sim.runFor(5 * time.Second)
+		slow, epoch := sim.findServer([]cluster.NodeID{sim.record.Owner.ID, sim.record.Backup.ID}[index]), sim.record.Epoch
+		sim.stallServers(time.Minute, slow)
+		if slices.Contains(sim.listHolders(), slow) || sim.record.Epoch != epoch+1 {
+			t.Errorf("holders after a minute of stalls of the %s %s = %s and %s in epoch %d, expected others in epoch %d",
+				role, slow.member.ID, sim.record.Owner.ID, sim.record.Backup.ID, sim.record.Epoch, epoch+1)
 		}
-	})
+		if sim.checkRecovery(); sim.hasReportedViolation() {
+			t.Fatal(strings.Join(sim.trace, "\n"))
+		}
+	}
+}
+
+func TestSlowHolderStaysUnlessItsSlownessLastsAndAPromptServerCanReplaceIt(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulation){
+		"one series of stalls":  func(sim *simulation) { sim.stallServers(6*time.Second, sim.listHolders()[0]); sim.runFor(time.Minute) },
+		"stalls of all servers": func(sim *simulation) { sim.stallServers(time.Minute, sim.servers...); sim.runFor(time.Minute) },
+		"stalls of all but the owner": func(sim *simulation) {
+			owner := sim.findServer(sim.record.Owner.ID)
+			sim.stallServers(time.Minute, slices.DeleteFunc(slices.Clone(sim.servers), func(s *server) bool { return s == owner })...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim := newSimulation(1, 3, 6)
+			sim.startBroadcaster(0, false)
+			sim.runFor(5 * time.Second)
+			expected := sim.record.Epoch
+			if injectFault(sim); sim.record.Epoch != expected || sim.hasReportedViolation() {
+				t.Errorf("epoch = %d with the violation %v, expected %d", sim.record.Epoch, sim.violation, expected)
+			}
+		})
+	}
 }

@@ -31,7 +31,7 @@ func (s *stream) isPairHealthy() bool {
 	n, d := s.node, &s.detector
 	return n.now.Sub(d.unresponsiveSince) <= silenceTimeout && s.repair.loss.partnerHeardAt.Equal(d.unresponsiveSince) &&
 		!d.partnerRestarted && !d.partnerNeedsSuccessor && !d.votes.isRefused && !n.now.Before(s.appender.appendLag.replaceUntil) &&
-		!d.needsVotes() && n.canHold() && !n.hasReadFault()
+		!d.needsVotes() && n.canHold() && !n.hasReadFault() && !s.coordinator.isReplacingSlowPartner()
 }
 
 // isUploading reports whether the broadcast runs, and is far from being overdue.

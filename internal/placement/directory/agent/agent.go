@@ -61,8 +61,12 @@ type Options struct {
 	IsSaturated func() bool
 	// IsCongested, unless nil, is also true while only handshakes wait for CPU time.
 	IsCongested func() bool
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// GetSlowness, unless nil, returns that of the process.
+	GetSlowness func() cluster.Slowness
+	// GetNetworkDelay, unless nil, returns the time for which the messages of most peers wait in the network.
+	GetNetworkDelay func() time.Duration
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Agent connects one server to the directory nodes.

@@ -48,13 +48,15 @@ type reporter struct {
 	delivery        Delivery
 	newestSample    atomic.Pointer[sample]
 	commandExecuted atomic.Bool // Since newestSample.
+	// linkSlowness belongs to getLoad.
+	linkSlowness cluster.SlownessDetector
 }
 
 // Run reports to every directory node of the server's region and executes their commands, until
 // ctx ends.
 func (a *Agent) Run(ctx context.Context, hub Hub, deliveryService Delivery) error {
 	defer a.pool.Close()
-	r := &reporter{Agent: a, hub: hub, delivery: deliveryService}
+	r := &reporter{Agent: a, hub: hub, delivery: deliveryService, linkSlowness: cluster.NewSlownessDetector(time.Now())}
 	r.publishSample(r.getLoad())
 	var loops sync.WaitGroup
 	defer loops.Wait()
@@ -107,6 +109,14 @@ func (r *reporter) sampleServer(ctx context.Context) {
 func (r *reporter) getLoad() placement.ServerLoad {
 	load := r.delivery.GetLoad()
 	load.IsCongested = r.options.IsCongested != nil && r.options.IsCongested()
+	if r.options.GetSlowness != nil {
+		load.Slowness = r.options.GetSlowness()
+	}
+	if r.options.GetNetworkDelay != nil {
+		now := time.Now()
+		r.linkSlowness.RecordSample(now, r.options.GetNetworkDelay())
+		load.Slowness = max(load.Slowness, r.linkSlowness.GetSlowness(now))
+	}
 	if load.AcceptsConnections = r.options.AcceptsConnections == nil || r.options.AcceptsConnections(); !load.AcceptsConnections {
 		load.NewViewerFreeBps, load.DisplacedFreeBps = 0, 0
 	}

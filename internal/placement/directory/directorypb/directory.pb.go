@@ -109,6 +109,7 @@ type ServerLoad struct {
 	Draining           bool                   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	AcceptsConnections bool                   `protobuf:"varint,9,opt,name=accepts_connections,json=acceptsConnections,proto3" json:"accepts_connections,omitempty"`
 	Congested          bool                   `protobuf:"varint,10,opt,name=congested,proto3" json:"congested,omitempty"`
+	Slowness           uint32                 `protobuf:"varint,30,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *ServerLoad) GetCongested() bool {
 		return x.Congested
 	}
 	return false
+}
+
+func (x *ServerLoad) GetSlowness() uint32 {
+	if x != nil {
+		return x.Slowness
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -458,8 +466,10 @@ type Command struct {
 	LacksReports bool `protobuf:"varint,22,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
 	// On a heartbeat: the summaries of all other regions, which are at least two, have stopped.
 	LacksSummaries bool `protobuf:"varint,23,opt,name=lacks_summaries,json=lacksSummaries,proto3" json:"lacks_summaries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a heartbeat: the result of Policy.GetSlowServers.
+	SlowServers   []string `protobuf:"bytes,30,rep,name=slow_servers,json=slowServers,proto3" json:"slow_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -574,6 +584,13 @@ func (x *Command) GetLacksSummaries() bool {
 		return x.LacksSummaries
 	}
 	return false
+}
+
+func (x *Command) GetSlowServers() []string {
+	if x != nil {
+		return x.SlowServers
+	}
+	return nil
 }
 
 type LocateRequest struct {
@@ -1450,6 +1467,7 @@ type RegionSummary_Server struct {
 	Id               string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	NewViewerFreeBps int64                  `protobuf:"varint,2,opt,name=new_viewer_free_bps,json=newViewerFreeBps,proto3" json:"new_viewer_free_bps,omitempty"`
 	DisplacedFreeBps int64                  `protobuf:"varint,3,opt,name=displaced_free_bps,json=displacedFreeBps,proto3" json:"displaced_free_bps,omitempty"`
+	Slow             bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1503,6 +1521,13 @@ func (x *RegionSummary_Server) GetDisplacedFreeBps() int64 {
 		return x.DisplacedFreeBps
 	}
 	return 0
+}
+
+func (x *RegionSummary_Server) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 type EntryResponse_Server struct {
@@ -1567,7 +1592,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04load\x18\x02 \x01(\v2\x1d.bitlark.directory.ServerLoadR\x04load\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12<\n" +
 	"\breplicas\x18\x04 \x03(\v2 .bitlark.directory.ReplicaReportR\breplicas\x12'\n" +
-	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\xfd\x02\n" +
+	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\x99\x03\n" +
 	"\n" +
 	"ServerLoad\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1581,7 +1606,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bdraining\x18\b \x01(\bR\bdraining\x12/\n" +
 	"\x13accepts_connections\x18\t \x01(\bR\x12acceptsConnections\x12\x1c\n" +
 	"\tcongested\x18\n" +
-	" \x01(\bR\tcongested\"\xfd\x02\n" +
+	" \x01(\bR\tcongested\x12\x1a\n" +
+	"\bslowness\x18\x1e \x01(\rR\bslowness\"\xfd\x02\n" +
 	"\rReplicaReport\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12%\n" +
@@ -1606,7 +1632,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
-	"renditions\"\xe2\x04\n" +
+	"renditions\"\x85\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
@@ -1619,7 +1645,8 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12*\n" +
 	"\x11former_viewer_bps\x18\x15 \x01(\x03R\x0fformerViewerBps\x12#\n" +
 	"\rlacks_reports\x18\x16 \x01(\bR\flacksReports\x12'\n" +
-	"\x0flacks_summaries\x18\x17 \x01(\bR\x0elacksSummaries\x1a@\n" +
+	"\x0flacks_summaries\x18\x17 \x01(\bR\x0elacksSummaries\x12!\n" +
+	"\fslow_servers\x18\x1e \x03(\tR\vslowServers\x1a@\n" +
 	"\x12StandbySharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +
@@ -1662,7 +1689,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aE\n" +
 	"\x17RelayedNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb2\x03\n" +
 	"\rRegionSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12-\n" +
@@ -1670,11 +1697,12 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x12displaced_free_bps\x18\x04 \x01(\x03R\x10displacedFreeBps\x12A\n" +
 	"\aservers\x18\x05 \x03(\v2'.bitlark.directory.RegionSummary.ServerR\aservers\x12?\n" +
 	"\frelay_offers\x18\n" +
-	" \x01(\v2\x1c.bitlark.directory.OfferPageR\vrelayOffers\x1au\n" +
+	" \x01(\v2\x1c.bitlark.directory.OfferPageR\vrelayOffers\x1a\x89\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x13new_viewer_free_bps\x18\x02 \x01(\x03R\x10newViewerFreeBps\x12,\n" +
-	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\"\x87\x01\n" +
+	"\x12displaced_free_bps\x18\x03 \x01(\x03R\x10displacedFreeBps\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slow\"\x87\x01\n" +
 	"\tOfferPage\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12#\n" +
 	"\rstream_hashes\x18\x02 \x03(\x06R\fstreamHashes\x12%\n" +

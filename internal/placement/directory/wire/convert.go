@@ -97,6 +97,7 @@ func EncodeReport(report *placement.ServerReport) *directorypb.ServerReport {
 			Draining:           report.Load.Draining,
 			AcceptsConnections: report.Load.AcceptsConnections,
 			Congested:          report.Load.IsCongested,
+			Slowness:           uint32(report.Load.Slowness),
 		},
 		Complete:       report.Complete,
 		RemovedStreams: report.RemovedStreams,
@@ -123,6 +124,7 @@ func DecodeReport(message *directorypb.ServerReport) *placement.ServerReport {
 			Draining:           load.GetDraining(),
 			AcceptsConnections: load.GetAcceptsConnections(),
 			IsCongested:        load.GetCongested(),
+			Slowness:           cluster.Slowness(load.GetSlowness()),
 		},
 		Complete:       message.Complete,
 		RemovedStreams: message.RemovedStreams,
@@ -152,6 +154,7 @@ func EncodeSummary(summary placement.RegionSummary) *directorypb.RegionSummary {
 	for index, budget := range summary.ServerBudgets {
 		message.Servers[index].NewViewerFreeBps = budget.NewViewerFreeBps
 		message.Servers[index].DisplacedFreeBps = budget.DisplacedFreeBps
+		message.Servers[index].Slow = budget.IsSlow
 	}
 	return message
 }
@@ -174,6 +177,7 @@ func DecodeSummary(message *directorypb.RegionSummary) placement.RegionSummary {
 		summary.ServerBudgets = append(summary.ServerBudgets, placement.ServerBudget{
 			NewViewerFreeBps: server.NewViewerFreeBps,
 			DisplacedFreeBps: server.DisplacedFreeBps,
+			IsSlow:           server.Slow,
 		})
 	}
 	return summary
