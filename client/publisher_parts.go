@@ -51,7 +51,7 @@ func (p *Publisher) PublishParts(ctx context.Context, parts <-chan Part, reportR
 	if err := p.checkUploader(); err != nil {
 		return err
 	}
-	window := &partWindow{publisher: p, reportResult: reportResult, finished: make(chan struct{}, 1)}
+	window := &partWindow{publisher: p, reportResult: reportResult, requestLimit: partWindowSize, finished: make(chan struct{}, 1)}
 	err := window.uploadParts(ctx, parts)
 	window.cancelUploads()
 	for len(window.uploads) > 0 {
@@ -99,6 +99,9 @@ type partWindow struct {
 	publisher    *Publisher
 	reportResult func(PartResult)
 	uploads      []*partUpload
+	// requestLimit is the number of uploads that may have a request. A timeout halves it, and each acknowledgement adds one.
+	// A timeout cancels all requests, which closes their connections, and their TLS handshakes would keep a slow server slow.
+	requestLimit int
 	// current takes the next part, unless it is nil.
 	current *partedSegment
 	// finished is signaled when a request ends.
@@ -174,12 +177,20 @@ func (w *partWindow) startUploads(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, upload := range w.uploads {
+	for _, upload := range w.uploads[:min(len(w.uploads), w.requestLimit)] {
 		if upload.segment.dropCause != nil || upload != head && upload.partIndex == 0 && upload.segment.hasDiscontinuity {
 			break
 		}
-		if upload.request == nil {
-			w.startRequest(ctx, upload, upload == head)
+		if upload.request != nil {
+			continue
+		}
+		deadline := w.computeDeadline(upload)
+		isExpired := !time.Now().Before(deadline)
+		if upload == head || !isExpired {
+			w.startRequest(ctx, upload, deadline, upload == head)
+		}
+		if isExpired { // Its drop would cancel the later requests.
+			break
 		}
 	}
 	if !notify.IsClosed(head.promoted) {
@@ -188,11 +199,15 @@ func (w *partWindow) startUploads(ctx context.Context) error {
 	return nil
 }
 
-func (w *partWindow) startRequest(ctx context.Context, upload *partUpload, isHead bool) {
+// computeDeadline may exceed the backlog, because an acknowledged part is useless to viewers of whole segments without the rest.
+func (w *partWindow) computeDeadline(upload *partUpload) time.Time {
+	p := w.publisher
+	return timing.GetLater(p.computeUploadDeadline(upload.CompletedAt), upload.segment.acknowledgedAt.Add(min(uploadIdleTimeout, p.options.MaxBacklog)))
+}
+
+func (w *partWindow) startRequest(ctx context.Context, upload *partUpload, deadline time.Time, isHead bool) {
 	p := w.publisher
 	p.options.BitrateBps = max(p.options.BitrateBps, upload.BitrateBps)
-	// An acknowledged part is useless to viewers of whole segments without the rest, so that may exceed the backlog.
-	deadline := timing.GetLater(p.computeUploadDeadline(upload.CompletedAt), upload.segment.acknowledgedAt.Add(min(uploadIdleTimeout, p.options.MaxBacklog)))
 	request := p.newUploadRequest(upload.Segment, upload.segment.index, deadline)
 	request.path += "/parts/" + strconv.Itoa(upload.partIndex)
 	request.isPart = true
@@ -258,7 +273,7 @@ func (w *partWindow) resolveHead(ctx context.Context) error {
 	request, err := head.request, head.err
 	if err == nil {
 		p.recordAcknowledgement(head.result, request)
-		head.segment.acknowledgedAt = time.Now()
+		head.segment.acknowledgedAt, w.requestLimit = time.Now(), min(w.requestLimit+1, partWindowSize)
 		w.finishHead(head.result.Number, nil)
 		for _, upload := range w.uploads {
 			if upload.request == nil {
@@ -277,6 +292,9 @@ func (w *partWindow) resolveHead(ctx context.Context) error {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case errors.Is(err, ErrSegmentDropped):
+		if request.first != nil {
+			w.requestLimit = max(w.requestLimit/2, 1)
+		}
 		w.dropSegment(head.segment, err)
 	case !head.wasSentAsHead && !isInterruption(err): // The cause may have ended with its predecessor's upload.
 	case isInterruption(err), hasProblemType(err, api.ProblemBroadcastEnded):
