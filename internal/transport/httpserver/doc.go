@@ -19,7 +19,8 @@
 //
 // TLS handshakes wait in the kernel's listen backlog, in order of arrival and without a timeout, so one that its client
 // has closed costs no cryptography. The backlog holds 512 for each processor, up to net.core.somaxconn. The priority
-// listener has its own backlog, and no limit on handshakes.
+// listener has its own backlog, and no limit on handshakes. It may use 1/16 of the open files, and half of those that
+// the public listener does not need.
 //
 // At 7/8 of the limit of open files, a new connection replaces the one that has been idle for longest, which on a
 // server must be 10 s. Otherwise it replaces one of the client that exceeds its allowance by most (package fairshare), even

@@ -37,6 +37,9 @@ const (
 type ConnectionTable struct {
 	maxCount    int
 	minIdleTime time.Duration
+	// loan is nil unless the table has a secondary one, or is one.
+	loan        *fileLoan
+	isSecondary bool
 	// isTrustedProxy may be nil.
 	isTrustedProxy func(netip.Addr) bool
 
@@ -96,16 +99,23 @@ func NewConnectionTable(minIdleTime time.Duration, isTrustedProxy func(netip.Add
 	return &ConnectionTable{maxCount: fileCount - fileCount/reservedFileDivisor, minIdleTime: minIdleTime, isTrustedProxy: isTrustedProxy}, nil
 }
 
-// NewSecondaryTable returns the table of another listener, whose connections take up to half of the reserved files.
+// NewSecondaryTable returns the table of another listener, whose connections take up to half of the reserved files,
+// and borrow up to half of those that t does not use. It may be called once.
 func (t *ConnectionTable) NewSecondaryTable() *ConnectionTable {
-	return &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1)), isTrustedProxy: t.isTrustedProxy}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	secondary := &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1)), isTrustedProxy: t.isTrustedProxy}
+	t.loan = &fileLoan{}
+	t.updateLoan()
+	secondary.loan, secondary.isSecondary = t.loan, true
+	return secondary
 }
 
 // IsFull reports whether the node should get no more redirects, for lack of connections.
 func (t *ConnectionTable) IsFull() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.maxCount
+	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.getLimit()
 	if missingCount <= t.shares.GetExcessCount() { // The idle connections may be the same ones, so the counts are not added.
 		return false
 	}
@@ -130,7 +140,7 @@ func (t *ConnectionTable) addConnection(added *connection) (evicted *connection)
 	added.entry.changedAt = added.acceptedAt
 	t.byState[stateNew].appendConnection(added)
 	t.updateShare(added)
-	if t.countConnections() <= t.maxCount {
+	if t.updateLoan(); t.countConnections() <= t.getLimit() {
 		return nil
 	}
 	if evicted = t.byState[stateIdle].first; !t.isReplaceable(evicted) {
@@ -149,7 +159,7 @@ func (t *ConnectionTable) setState(c *connection, state connectionState) bool {
 		return false
 	}
 	t.moveConnection(c, state)
-	return state != stateIdle || !t.isDraining
+	return state != stateIdle || !t.isDraining && (!t.isSecondary || t.countConnections() <= t.getLimit())
 }
 
 func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {
@@ -157,6 +167,8 @@ func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {
 	c.entry = tableEntry{state: state, changedAt: time.Now()}
 	if state != stateClosed {
 		t.byState[state].appendConnection(c)
+	} else {
+		t.updateLoan()
 	}
 	t.updateShare(c)
 }
