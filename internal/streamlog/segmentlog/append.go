@@ -112,6 +112,9 @@ func (l *Log) extendFile(file *logFile, pending *batch) error {
 		// would prove nothing. The truncation frees the space and hides those pages from Open.
 		return fmt.Errorf("append %d entries to %s: %w", len(pending.records), file.path, errors.Join(err, file.Truncate(file.size)))
 	}
+	for _, written := range pending.records {
+		written.omitLargeMetadata()
+	}
 	l.mu.Lock()
 	file.size += writtenBytes
 	l.mu.Unlock()

@@ -71,13 +71,13 @@ func (l *Log) compactFile(ctx context.Context, source *logFile) error {
 	var moved, copies []*record
 	var bodies [][]byte
 	for _, original := range originals {
-		body, err := original.readBody(nil)
+		header, body, err := original.readBody(nil)
 		if !l.isIndexed(original) {
 			continue
 		} else if err != nil {
 			return err // The scrub has it replaced.
 		}
-		moved, copies, bodies = append(moved, original), append(copies, &record{recordHeader: original.recordHeader}), append(bodies, body)
+		moved, copies, bodies = append(moved, original), append(copies, &record{recordHeader: header}), append(bodies, body)
 	}
 	if len(moved) == 0 {
 		return nil

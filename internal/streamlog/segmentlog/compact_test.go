@@ -22,6 +22,7 @@ const (
 func newSparseLog(t *testing.T, disk *memfs.FS) (log *segmentlog.Log, kept []segmentlog.Entry) {
 	log = openMemoryLog(t, disk)
 	kept = []segmentlog.Entry{makeEntry(1, 100), makeEntry(2, 1<<20), makeEntry(3, 100), makeEntry(4, 100)}
+	kept[2].Metadata = makeEntry(3, 5000).Body
 	deleted := makeEntry(9, largeBodyBytes)
 	appendEntries(t, log, makeEntry(1, 50), kept[0], deleted, kept[1], kept[2])
 	time.Sleep(time.Minute)
@@ -34,6 +35,15 @@ func runScrub(t *testing.T, log *segmentlog.Log, duration time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	log.ScrubEntries(ctx, func(segmentlog.Key, error) {})
+}
+
+func assertReadable(t *testing.T, log *segmentlog.Log, entries []segmentlog.Entry) {
+	t.Helper()
+	for _, expected := range entries {
+		if actual, err := log.ReadEntry(expected.Key); err != nil || !isSameEntry(actual, expected) {
+			t.Errorf("ReadEntry(%v) returns another entry, or %v", expected.Key, err)
+		}
+	}
 }
 
 // assertKeptEntries ignores the deleted entry, which may appear after an Open.
@@ -54,10 +64,10 @@ func TestLongLivedEntryDoesNotRetainItsFile(t *testing.T) {
 		if runScrub(t, log, compactionTime/2); disk.GetUsedBytes() < largeBodyBytes {
 			t.Error("a file was compacted while its other entries may still expire in order")
 		}
-		if runScrub(t, log, compactionTime); disk.GetUsedBytes() > 1<<20+1000 {
+		if runScrub(t, log, compactionTime); disk.GetUsedBytes() > 1<<20+6000 {
 			t.Errorf("the log has %d bytes, expected only those of its entries", disk.GetUsedBytes())
 		}
-		assertEntries(t, log, kept...)
+		assertReadable(t, log, kept)
 		assertKeptEntries(t, disk.CloneDurable(), kept)
 	})
 }
@@ -81,7 +91,7 @@ func TestCompactionLosesNoEntryAtAnyFault(t *testing.T) {
 				})
 				runScrub(t, log, compactionTime)
 				if hasFaulted = operationCount > faultIndex; survivor == disk {
-					assertEntries(t, log, kept...)
+					assertReadable(t, log, kept)
 					survivor = disk.CloneDurable()
 				}
 				assertKeptEntries(t, survivor, kept)

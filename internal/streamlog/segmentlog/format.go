@@ -10,6 +10,9 @@ import (
 
 const formatVersion = 1
 
+// maxCachedMetadataBytes bounds the metadata that the index keeps of an entry that this process has written.
+const maxCachedMetadataBytes = 1 << 10
+
 // Offsets in the fixed part of a record header. Integers are little-endian. The stream name, the
 // metadata and the body follow it.
 const (
@@ -67,6 +70,26 @@ type recordHeader struct {
 	bodySize     int64
 	bodyChecksum uint32
 	startsBatch  bool
+	// omittedBytes and omittedChecksum replace metadata after omitLargeMetadata.
+	omittedBytes    int
+	omittedChecksum uint32
+}
+
+// omitLargeMetadata releases metadata above maxCachedMetadataBytes. With renditions it can far exceed the body.
+func (h *recordHeader) omitLargeMetadata() {
+	if len(h.metadata) > maxCachedMetadataBytes {
+		h.metadata, h.omittedBytes, h.omittedChecksum = nil, len(h.metadata), computeChecksum(h.metadata)
+	}
+}
+
+// restoreMetadata returns h with its metadata, which may alias encoded, the stored record. It returns false if that is damaged.
+func (h recordHeader) restoreMetadata(encoded []byte) (restored recordHeader, isIntact bool) {
+	if h.omittedBytes == 0 {
+		return h, true
+	}
+	endOffset := int(h.getEncodedSize())
+	h.metadata, h.omittedBytes = encoded[endOffset-h.omittedBytes:endOffset:endOffset], 0
+	return h, computeChecksum(h.metadata) == h.omittedChecksum
 }
 
 func computeChecksum(data []byte) uint32 {
@@ -74,7 +97,7 @@ func computeChecksum(data []byte) uint32 {
 }
 
 func (h *recordHeader) getEncodedSize() int64 {
-	return int64(fixedHeaderBytes + len(h.key.Stream) + len(h.metadata))
+	return int64(fixedHeaderBytes + len(h.key.Stream) + len(h.metadata) + h.omittedBytes)
 }
 
 func (h *recordHeader) getRecordSize() int64 { return h.getEncodedSize() + h.bodySize }

@@ -136,9 +136,9 @@ func (l *Log) readEntryInto(buffer []byte, key Key) (Entry, error) {
 			}
 			return Entry{}, fmt.Errorf("read %v at offset %d of %s: %w", key, current.offset, current.file.path, readErr)
 		}
-		body, err := current.readBody(buffer)
+		header, body, err := current.readBody(buffer)
 		if err == nil {
-			return Entry{Key: key, Metadata: bytes.Clone(current.metadata), Body: body}, nil
+			return Entry{Key: key, Metadata: bytes.Clone(header.metadata), Body: body}, nil
 		}
 		failed, readErr = current, err
 	}
@@ -148,26 +148,28 @@ var errChecksumMismatch = errors.New("checksum mismatch")
 
 func (r *record) getEndOffset() int64 { return r.offset + r.getRecordSize() }
 
-func (r *record) readBody(buffer []byte) ([]byte, error) {
+// readBody also returns the header with its metadata.
+func (r *record) readBody(buffer []byte) (recordHeader, []byte, error) {
 	size := r.getRecordSize()
 	if int64(cap(buffer)) < size {
 		buffer = make([]byte, size)
 	}
 	encoded := buffer[:size]
 	if _, err := r.file.ReadAt(encoded, r.offset); err != nil {
-		return nil, err
+		return recordHeader{}, nil, err
 	}
 	return r.extractBody(encoded)
 }
 
 // extractBody also compares the stored header, so that damage there is repaired before a restart
 // depends on it.
-func (r *record) extractBody(encoded []byte) ([]byte, error) {
-	body, headerMatches := bytes.CutPrefix(encoded, r.encodeHeader(r.file.id.marker))
-	if !headerMatches || computeChecksum(body) != r.bodyChecksum {
-		return nil, errChecksumMismatch
+func (r *record) extractBody(encoded []byte) (recordHeader, []byte, error) {
+	header, isIntact := r.restoreMetadata(encoded)
+	body, headerMatches := bytes.CutPrefix(encoded, header.encodeHeader(r.file.id.marker))
+	if !isIntact || !headerMatches || computeChecksum(body) != r.bodyChecksum {
+		return recordHeader{}, nil, errChecksumMismatch
 	}
-	return body, nil
+	return header, body, nil
 }
 
 // isIndexed reports whether listed has been neither deleted nor replaced, in a Log that is open.
@@ -205,7 +207,8 @@ func (l *Log) GetDamageCount() int {
 }
 
 // ListEntries returns all entries without bodies, ascending by stream, epoch and number. ReadEntry can still
-// return ErrCorrupt for a listed entry.
+// return ErrCorrupt for a listed entry. The list is for the start: an entry that was appended or compacted since Open lacks
+// metadata of over 1 KiB.
 func (l *Log) ListEntries() []Entry {
 	l.mu.Lock()
 	entries := make([]Entry, 0, len(l.records))

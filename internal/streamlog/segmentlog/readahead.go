@@ -36,6 +36,6 @@ func (a *readAhead) isFirstRecordIntact(records []*record) bool {
 	if a.hasFailed {
 		return false
 	}
-	_, err := first.extractBody(a.buffer[first.offset-a.startOffset : first.getEndOffset()-a.startOffset])
+	_, _, err := first.extractBody(a.buffer[first.offset-a.startOffset : first.getEndOffset()-a.startOffset])
 	return err == nil
 }

@@ -178,7 +178,7 @@ func (s *fileScan) verifyLastBatch() error {
 	intact := s.records[:lastBatchIndex]
 	endOffset := int64(-1)
 	for _, scanned := range s.records[lastBatchIndex:] {
-		switch body, err := scanned.readBody(nil); {
+		switch _, body, err := scanned.readBody(nil); {
 		case errors.Is(err, errChecksumMismatch):
 			s.addDamage(scanned.offset, err)
 		case err != nil:
