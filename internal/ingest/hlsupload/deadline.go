@@ -67,20 +67,16 @@ func (e *encoder) getSaveDeadline(receivedAt time.Time) (deadline time.Time) {
 }
 
 // withSaveDeadline returns a context that ends at getSaveDeadline, or at the deadline of response if the server has no memory to hold
-// bodyBytes. Its own Deadline is that of ctx. The caller must not use response until it has called the returned function.
-func (e *encoder) withSaveDeadline(
-	ctx context.Context, receivedAt time.Time, response *detachableResponse, bodyBytes int,
-) (context.Context, context.CancelFunc) {
+// its body. Its own Deadline is that of ctx. The caller must not use response until it has called the returned function.
+func (e *encoder) withSaveDeadline(ctx context.Context, receivedAt time.Time, response *detachableResponse) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var timer sync.WaitGroup
 	timer.Go(func() {
 		defer cancel(context.DeadlineExceeded)
 		isExtended := func() bool { return time.Now().Before(e.getSaveDeadline(receivedAt)) }
-		byteCount := int64(bodyBytes + requestOverheadBytes)
-		if !timing.SleepFor(ctx, time.Until(response.getDeadline(receivedAt))) || !isExtended() || !e.service.heldBytes.TryAcquire(byteCount) {
+		if !timing.SleepFor(ctx, time.Until(response.getDeadline(receivedAt))) || !isExtended() || !response.upload.HoldBody() {
 			return
 		}
-		defer e.service.heldBytes.Release(byteCount)
 		e.service.holdRequest(response, "etcd or the servers of the stream are slow or unavailable")
 		for timing.SleepFor(ctx, time.Until(e.getSaveDeadline(receivedAt))) && isExtended() {
 		}

@@ -10,10 +10,8 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timing"
+	"bitlark.example/bitlark/internal/transport/requestbody"
 )
-
-// maxHeldBytes bounds the files that have outlasted saveTimeout. It leaves most of the upload budget to running broadcasts.
-const maxHeldBytes = 256 << 20
 
 // detachableResponse lets the work of a request continue after its response. One goroutine at a time uses it.
 type detachableResponse struct {
@@ -23,6 +21,9 @@ type detachableResponse struct {
 	finished   chan struct{}
 	isDetached bool
 	isHeld     atomic.Bool
+	// upload is the memory of the request's body, or nil until that is read. body is set if it was read before the key was verified.
+	upload *requestbody.Upload
+	body   []byte
 	// keyWaitTime is how long the request has waited for its key before its body was read, in whole seconds.
 	keyWaitTime time.Duration
 }
@@ -32,6 +33,12 @@ func (r *detachableResponse) Unwrap() http.ResponseWriter { return r.ResponseWri
 
 // IsHeld serves requestbody.IsHeld.
 func (r *detachableResponse) IsHeld() bool { return r.isHeld.Load() }
+
+func (r *detachableResponse) releaseBody() {
+	if r.upload != nil {
+		r.upload.Close()
+	}
+}
 
 // getDeadline returns the time by which the request, whose body has arrived at receivedAt, must be answered or held. A directory
 // node sends an unanswered file to another server too, where it would overtake the files that are held here.

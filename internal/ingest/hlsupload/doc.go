@@ -31,8 +31,9 @@
 //   - A fragment without init.mp4 gets 400 after 8 s. With -hls_fmp4_init_resend 1, ffmpeg repeats that file. Its
 //     request waits up to 2 minutes for etcd, which keeps it for at least 12 hours after the run's last file.
 //   - Up to 192 files of a stream wait at a server, each for 15 s. If etcd or the holders are unavailable, a file then
-//     gets 503, and is held for up to 2 minutes in all: in 256 MiB for the server, or 128 MiB if its key is unverified.
-//     A held file counts only as bytes. Requests that have waited for their key continue in the order of their runs (keyqueue.go).
+//     gets 503, and is held for up to 2 minutes in all: in 512 MiB for the server, of which one stream gets half, or in 128 MiB
+//     and 64 MiB if its key is neither verified nor signed. A held file counts only as bytes.
+//     Requests that have waited for their key continue in the order of their runs (keyqueue.go).
 //
 // # Other responses
 //

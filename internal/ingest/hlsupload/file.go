@@ -119,7 +119,7 @@ func (r *run) getRunID(filePattern string) metadata.RunID {
 
 // saveFile saves f in the turn of own.
 func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *detachableResponse) (result ingest.Result, err error) {
-	ctx, cancel := r.withSaveDeadline(ctx, own.receivedAt, response, cap(f.upload.Body))
+	ctx, cancel := r.withSaveDeadline(ctx, own.receivedAt, response)
 	defer cancel()
 	r.waitForEarlierRuns(ctx)
 	startedAt := time.Now()

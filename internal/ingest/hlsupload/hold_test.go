@@ -40,7 +40,7 @@ func TestHeldFilesAreBounded(t *testing.T) {
 		server := newTestServer(cluster)
 		server.options.Metadata = fencedCluster{cluster, time.Now().Add(55 * time.Second)}
 		const bodyBytes = 500_000
-		server.heldBytes.TryAcquire(maxHeldBytes - 5*bodyBytes/2)
+		fillHeldMemory(server, 5*bodyBytes/2)
 		for index := range 4 {
 			server.putFile(fmt.Sprintf("index%d.ts", index), strings.Repeat("a", bodyBytes-1))
 		}

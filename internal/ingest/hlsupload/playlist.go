@@ -90,7 +90,7 @@ func (r *run) applyPlaylist(ctx context.Context, parsed playlist, response *deta
 		return api.NewInvalidRequest("playlist %.60q: %s", last.playlist, subtitleCause)
 	}
 	receivedAt := time.Now()
-	ctx, cancel := r.withSaveDeadline(ctx, receivedAt, response, 0)
+	ctx, cancel := r.withSaveDeadline(ctx, receivedAt, response)
 	defer cancel()
 	r.updateState(func() { r.listings.addPlaylist(parsed) })
 	if parsed.refusal != "" {

@@ -3,6 +3,7 @@ package hlsupload
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -98,7 +99,7 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
 		return metadata.EncoderRecord{}, err
 	}
-	byteCount := max(countInitSectionBytes(next), minRecordBytes)
+	byteCount := max(countRecordBytes(next), minRecordBytes)
 	if err := r.waitForWriteRate(ctx, byteCount); err != nil {
 		return metadata.EncoderRecord{}, err
 	}
@@ -108,6 +109,15 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 		r.recordWrites.ReserveN(time.Now(), -byteCount) // Reservation.Cancel returns no tokens after the reserved time.
 	}
 	return stored, err
+}
+
+// countRecordBytes returns the encoded size of record, in which a character of a file name can take six bytes. The
+// initialization sections count without their encoding.
+func countRecordBytes(record metadata.EncoderRecord) int {
+	sectionBytes, names := countInitSectionBytes(record), slices.Collect(maps.Keys(record.InitSections))
+	record.InitSections = nil
+	encoded, _ := json.Marshal([]any{record, names}) // No field can fail.
+	return sectionBytes + len(encoded)
 }
 
 // waitForWriteRate takes byteCount from recordWrites. It answers 429 only if those lack the bytes, and not because ctx has ended.

@@ -150,7 +150,9 @@ func (s *Service) serveAnnouncement(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	return s.useMediaBody(writer, request, source, 0, func([]byte, *ticket) error { return nil })
+	response := &detachableResponse{ResponseWriter: writer}
+	defer response.releaseBody()
+	return s.useMediaBody(response, request, source, 0, func([]byte, *ticket) error { return nil })
 }
 
 // openRun returns the run in the URL of request, whose key is valid.
@@ -191,6 +193,7 @@ func (s *Service) recordRejection(request *http.Request, err error) {
 func (s *Service) serveFile(writer *detachableResponse, request *http.Request) error {
 	check := newKeyCheck(request)
 	defer s.keyWaiters.dequeueCheck(check)
+	defer writer.releaseBody()
 	stream, err := s.authorizeFile(writer, request, check)
 	if err != nil && !errors.Is(err, errEarlierRequestsQueued) { // A verified file that cannot wait any longer continues.
 		return err
@@ -245,8 +248,13 @@ func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
 }
 
 // readBody checks the key again after the body, because it may have been replaced meanwhile.
-func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, buffered *requestbody.Upload, maxBytes int) ([]byte, error) {
-	body, err := buffered.ReadBody(writer, request, maxBytes)
+func (s *Service) readBody(writer *detachableResponse, request *http.Request, source *run, maxBytes int) (body []byte, err error) {
+	if body = writer.body; writer.upload == nil {
+		writer.upload = s.options.UploadBudget.BeginUpload(source.stream, source.key)
+		body, err = writer.upload.ReadBody(writer, request, maxBytes)
+	} else if len(body) > maxBytes {
+		err = api.NewTooLargeProblem(maxBytes)
+	}
 	if err == nil {
 		check := newKeyCheck(request)
 		check.runName = 0 // The request has passed the queue.
@@ -256,9 +264,7 @@ func (s *Service) readBody(writer http.ResponseWriter, request *http.Request, bu
 }
 
 func (s *Service) servePlaylist(writer *detachableResponse, request *http.Request, source *run) error {
-	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
-	defer buffered.Close()
-	body, err := s.readBody(writer, request, buffered, maxPlaylistBytes)
+	body, err := s.readBody(writer, request, source, maxPlaylistBytes)
 	if err != nil {
 		return err
 	}
@@ -273,7 +279,7 @@ func (s *Service) servePlaylist(writer *detachableResponse, request *http.Reques
 }
 
 // useMediaBody holds a ticket while the body of request arrives, and while it calls use.
-func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request, source *run, maxBytes int, use func([]byte, *ticket) error) error {
+func (s *Service) useMediaBody(writer *detachableResponse, request *http.Request, source *run, maxBytes int, use func([]byte, *ticket) error) error {
 	own := &ticket{runName: source.name, isArriving: true, response: writer}
 	name := parseFileName(decodeFileName(request.PathValue("file")))
 	if name.pattern != "" {
@@ -288,9 +294,7 @@ func (s *Service) useMediaBody(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer source.removeTicket(own)
-	buffered := s.options.UploadBudget.BeginUpload(source.stream, source.key)
-	defer buffered.Close()
-	body, err := s.readBody(writer, request, buffered, maxBytes)
+	body, err := s.readBody(writer, request, source, maxBytes)
 	if err != nil {
 		return err
 	}

@@ -6,15 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"bitlark.example/bitlark/internal/metadata"
 )
 
 // processState is shared by the Services of one process, so a file keeps its turn and its playlist across a restore of etcd.
 type processState struct {
 	keyWaiters   keyWaiterPools
-	heldBytes    *semaphore.Weighted
 	runningCount atomic.Int64
 	restoredAt   atomic.Pointer[time.Time] // The start of the latest Service that has replaced another, or the zero Time.
 
@@ -30,7 +27,7 @@ func inheritProcessState(latest *atomic.Pointer[Service]) *processState {
 				issued: newKeyWaiters(), unknown: newKeyWaiters(), issuedCounts: make(map[string]int),
 				queues: make(map[encoderKey][]*keyCheck), answered: make(chan struct{}),
 			},
-			heldBytes: semaphore.NewWeighted(maxHeldBytes), encoders: make(map[encoderKey]*encoder),
+			encoders: make(map[encoderKey]*encoder),
 		}
 		state.restoredAt.Store(new(time.Time))
 		return state

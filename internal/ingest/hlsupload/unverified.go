@@ -27,8 +27,6 @@ const (
 	// maxWaitingInitSectionBytes bounds the memory of the waiting sections. Each also counts requestOverheadBytes.
 	maxWaitingInitSectionBytes = 128 << 20
 	requestOverheadBytes       = 32 << 10
-	// maxUnverifiedHeldBytes leaves half of a pool of the upload budget to the uploads whose key the owner can verify.
-	maxUnverifiedHeldBytes = 128 << 20
 	// maxIssuedWaiterCount keeps the replaced keys of one stream from filling the budget of issued keys.
 	maxIssuedWaiterCount = 32
 	maxPrefixBytes       = media.MaxInitializationBytes + 1
@@ -37,13 +35,13 @@ const (
 // keyWaiters bounds the requests that wait for etcd to verify their key. Initialization sections have their own
 // budget, because ffmpeg sends each once, and a run saves nothing without it.
 type keyWaiters struct {
-	initSectionBytes, otherRequests, checks, heldBytes *semaphore.Weighted
+	initSectionBytes, otherRequests, checks *semaphore.Weighted
 }
 
 func newKeyWaiters() keyWaiters {
 	return keyWaiters{
-		initSectionBytes: semaphore.NewWeighted(maxWaitingInitSectionBytes), heldBytes: semaphore.NewWeighted(maxUnverifiedHeldBytes),
-		otherRequests: semaphore.NewWeighted(maxKeyWaiterCount), checks: semaphore.NewWeighted(maxKeyWaiterCount),
+		initSectionBytes: semaphore.NewWeighted(maxWaitingInitSectionBytes),
+		otherRequests:    semaphore.NewWeighted(maxKeyWaiterCount), checks: semaphore.NewWeighted(maxKeyWaiterCount),
 	}
 }
 
@@ -87,20 +85,16 @@ func (s *Service) authorizeFile(response *detachableResponse, request *http.Requ
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), startedAt.Add(maxHoldTime))
 	defer cancel()
-	buffered := s.options.UploadBudget.BeginCheckedUpload(stream, request.PathValue("key"), err)
-	defer buffered.Close()
-	body, readErr := buffered.ReadBody(response, request, max(s.options.MaxSegmentBytes, maxPlaylistBytes))
+	response.upload = s.options.UploadBudget.BeginCheckedUpload(stream, request.PathValue("key"), err)
+	body, readErr := response.upload.ReadBody(response, request, max(s.options.MaxSegmentBytes, maxPlaylistBytes))
 	if readErr != nil {
 		return stream, readErr
 	}
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	waiters, byteCount := s.keyWaiters.getWaiters(err), int64(cap(body)+2*requestOverheadBytes)
-	if !waiters.heldBytes.TryAcquire(byteCount) {
+	if response.body = body; !response.upload.HoldBody() {
 		return stream, err
 	}
-	defer waiters.heldBytes.Release(byteCount)
 	s.holdRequest(response, "etcd has not verified its key")
-	return stream, s.repeatKeyCheck(ctx, check, waiters, err)
+	return stream, s.repeatKeyCheck(ctx, check, s.keyWaiters.getWaiters(err), err)
 }
 
 // waitForKey waits for etcd if this server does not know the key. If buffersBody, it reads a body that can be a section before that wait.

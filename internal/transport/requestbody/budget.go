@@ -21,12 +21,13 @@ const (
 const (
 	// minBodyLimitBytes keeps a low size limit from reducing the number of streams that a node serves.
 	minBodyLimitBytes = 16 << 20
-	// maxStreamUploadCount bounds the requests of one stream, however small their bodies are. Held ones count only as bytes.
+	// maxStreamUploadCount bounds the requests of one stream, however small their bodies are. Held ones do not count.
 	maxStreamUploadCount = 256
 	// requestOverheadBytes is the charge for the connection and the goroutines of an upload.
 	requestOverheadBytes = 64 << 10
-	// heldOverheadBytes replaces that in the limit of a stream, for a request that has left its connection.
-	heldOverheadBytes = 16 << 10
+	// An upload is advancing if it has received 1/advanceDivisor of its buffer within the last advanceInterval.
+	advanceDivisor  = 8
+	advanceInterval = time.Second
 )
 
 // Budget bounds the memory of a node's uploads, for each stream and in all. At a limit it aborts an
@@ -39,11 +40,13 @@ type Budget struct {
 	// The pools are separate, so a client without a key cannot abort a verified upload.
 	// issued has the keys with metadata.ErrIssuedKeyUnverified, in one account for each stream.
 	verified, issued, unverified pool
+	lastSequence                 uint64
 }
 
 type pool struct {
 	limitBytes, usedBytes int
 	accounts              map[string]*account
+	held                  heldBodies
 }
 
 // account is the uploads of one stream key.
@@ -106,23 +109,19 @@ func (u *Upload) resizeReservation(byteCount int) (aborted []*Upload, isReserved
 	if u.isAborted {
 		return nil, false
 	}
+	if u.sequence == 0 {
+		u.budget.lastSequence++
+		u.sequence = u.budget.lastSequence
+	}
 	u.setCharge(byteCount)
 	own := u.pool.accounts[u.accountName]
 	for {
 		var victim *Upload
-		openCount := own.countOpenRequests()
-		streamBytes := own.usedBytes - (len(own.uploads)-openCount)*(requestOverheadBytes-heldOverheadBytes)
 		switch {
-		case streamBytes > u.budget.streamLimitBytes || openCount > maxStreamUploadCount:
+		case own.usedBytes > u.budget.streamLimitBytes || len(own.uploads) > maxStreamUploadCount:
 			victim = own.selectVictim(u)
 		case u.pool.usedBytes > u.pool.limitBytes:
-			largestBytes := own.usedBytes
-			victim = own.selectVictim(u)
-			for _, other := range u.pool.accounts {
-				if candidate := other.selectVictim(u); candidate != nil && other.usedBytes > largestBytes {
-					victim, largestBytes = candidate, other.usedBytes
-				}
-			}
+			victim = u.pool.selectPoolVictim(u)
 		default:
 			return aborted, true
 		}
@@ -137,19 +136,30 @@ func (u *Upload) resizeReservation(byteCount int) (aborted []*Upload, isReserved
 	}
 }
 
-// IsHeld reports whether the request of writer has got its response, and its body stays in memory for further attempts.
-func IsHeld(writer http.ResponseWriter) bool {
-	holder, canHold := writer.(interface{ IsHeld() bool })
-	return canHold && holder.IsHeld()
-}
-
-func (a *account) countOpenRequests() (requestCount int) {
-	for _, upload := range a.uploads {
-		if !IsHeld(upload.writer) {
-			requestCount++
+// selectPoolVictim returns the upload that yields to requester in a full pool, or nil: one of the largest stream, unless that has
+// less than the requester's. An advancing upload yields only to an earlier one, or if its stream is larger even without
+// it. So the work that is nearest to its end is kept, however many uploads begin.
+func (p *pool) selectPoolVictim(requester *Upload) (victim *Upload) {
+	own := p.accounts[requester.accountName]
+	largestBytes, latest := own.usedBytes-1, requester
+	for _, other := range p.accounts {
+		candidate := other.selectVictim(requester)
+		if candidate == nil {
+			continue
+		}
+		isAdvancing := time.Since(*candidate.advancedAt.Load()) < advanceInterval
+		if isLarger := other == own || other.usedBytes > own.usedBytes; isLarger && other.usedBytes > largestBytes &&
+			(!isAdvancing || other.usedBytes-candidate.chargedBytes > own.usedBytes) {
+			victim, largestBytes = candidate, other.usedBytes
+		}
+		if candidate.sequence > latest.sequence {
+			latest = candidate
 		}
 	}
-	return requestCount
+	if victim == nil && latest != requester {
+		return latest
+	}
+	return victim
 }
 
 // selectVictim returns the incomplete upload whose last byte is the oldest, or nil.

@@ -1,7 +1,6 @@
 package requestbody
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -26,13 +25,14 @@ type Upload struct {
 	stream      string
 	accountName string
 	closed      chan struct{}
-	progressAt  atomic.Pointer[time.Time]
-	writer      http.ResponseWriter // Set before ReadBody adds the upload to its account.
+	// progressAt is the time of the last byte, and advancedAt that of the last step of advanceDivisor, or zero.
+	progressAt, advancedAt atomic.Pointer[time.Time]
 
 	// Budget.mu guards the fields below.
-	chargedBytes  int
-	interruptRead func() // Not nil while the body is incomplete.
-	isAborted     bool
+	chargedBytes, heldBytes int
+	sequence                uint64 // Orders the first reservations.
+	interruptRead           func() // Not nil while the body is incomplete.
+	isAborted               bool
 }
 
 // Close releases the upload's memory.
@@ -40,6 +40,7 @@ func (u *Upload) Close() {
 	u.budget.mu.Lock()
 	defer u.budget.mu.Unlock()
 	u.setCharge(0)
+	u.addHeldBytes(-u.heldBytes)
 	close(u.closed)
 }
 
@@ -57,7 +58,7 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 	_ = controller.SetReadDeadline(time.Now().Add(getReadTimeout(request)))
 	interruptRead := func() { _ = controller.SetReadDeadline(time.Now()) }
 	u.progressAt.Store(new(time.Now()))
-	u.writer = writer
+	u.advancedAt.Store(new(time.Time))
 	u.setInterrupt(interruptRead)
 	body, err := u.fillBuffer(request, maxBytes)
 	if isAborted := u.setInterrupt(nil); isAborted {
@@ -69,13 +70,7 @@ func (u *Upload) ReadBody(writer http.ResponseWriter, request *http.Request, max
 		return nil, err
 	}
 	_ = controller.SetReadDeadline(time.Time{})
-	if request.ContentLength < 0 && len(body) < initialBufferBytes/2 { // A small body, such as a playlist, can be held for minutes.
-		body = bytes.Clone(body)
-		u.budget.mu.Lock()
-		defer u.budget.mu.Unlock()
-		u.setCharge(cap(body) + requestOverheadBytes)
-	}
-	return body, nil
+	return u.trimBody(body), nil
 }
 
 func getReadTimeout(request *http.Request) time.Duration {
@@ -94,7 +89,7 @@ func (u *Upload) setInterrupt(interruptRead func()) (isAborted bool) {
 
 func (u *Upload) fillBuffer(request *http.Request, maxBytes int) ([]byte, error) {
 	var body []byte
-	for {
+	for advancedBytes := 0; ; {
 		if len(body) == cap(body) {
 			// One spare byte distinguishes the end of the body from an excess.
 			capacity := int(request.ContentLength) + 1
@@ -108,7 +103,11 @@ func (u *Upload) fillBuffer(request *http.Request, maxBytes int) ([]byte, error)
 		}
 		readCount, err := request.Body.Read(body[len(body):cap(body)])
 		body = body[:len(body)+readCount]
-		u.progressAt.Store(new(time.Now()))
+		now := time.Now()
+		if u.progressAt.Store(&now); len(body)-advancedBytes >= cap(body)/advanceDivisor {
+			advancedBytes = len(body)
+			u.advancedAt.Store(&now)
+		}
 		switch {
 		case len(body) > maxBytes:
 			return nil, api.NewTooLargeProblem(maxBytes)
