@@ -337,6 +337,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-node-cut-off-from-holders](bug-node-cut-off-from-holders.md): A node that is cut off from both holders saves no upload
 - [bug-old-takedown-ends-live-stream](bug-old-takedown-ends-live-stream.md): An old takedown told viewers that a running broadcast had ended
 - [bug-one-address-takes-all-connections](bug-one-address-takes-all-connections.md): One address took all connections of a node, or all forwarding slots
+- [bug-open-segment-retains-log-files](bug-open-segment-retains-log-files.md): One open segment kept the expired data of all streams on disk
 - [bug-outdated-holder-ends-broadcast](bug-outdated-holder-ends-broadcast.md): After a restore, a server that had long been stopped ended running broadcasts
 - [bug-outdated-initial-cluster](bug-outdated-initial-cluster.md): Two of five etcd members started a cluster of their own
 - [bug-outdated-record-after-restore](bug-outdated-record-after-restore.md): After a restore, a crashed former owner's record won
@@ -421,6 +422,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-slow-server-gets-new-broadcasts](bug-slow-server-gets-new-broadcasts.md): A slow server got new broadcasts
 - [bug-small-raid-loses-replica](bug-small-raid-loses-replica.md): A small raid loses a replica while it grows
 - [bug-small-segment-slow-link](bug-small-segment-slow-link.md): An outage during a small segment got a fast link refused (partly open)
+- [bug-small-uploads-cost-much](bug-small-uploads-cost-much.md): Small uploads cost a holder much memory, and etcd much space
 - [bug-source-change-waits-for-a-redial](bug-source-change-waits-for-a-redial.md): A source change waited for the redial of a dead server
 - [bug-source-changes-sustain-full-link](bug-source-changes-sustain-full-link.md): Source changes kept a server's inbound link full
 - [bug-spliced-renditions](bug-spliced-renditions.md): A viewer could join the bytes of two renditions

@@ -20,3 +20,12 @@ An upload that another server forwards is charged only once gRPC has received it
 
 Measured once, with 300 concurrent uploads that stall before their last byte: peak resident memory was 220 MB on a server, 229 MB on a
 directory node, and 495 MB with chunked bodies, whose buffers double. A retry was saved each time, within 0.9 s.
+
+## Uploads aborted each other on a full node
+
+An independent, model-run test suspected it. A chunked upload begins with 64 KiB, so it was always smaller than one near its end, and aborted that.
+In virtual time, with room for 200 uploads in 20 s, 168 completed at three times that load, and 20 at ten times.
+
+An upload that has received an eighth of its buffer in the last second now yields only to an earlier upload that must grow, or if its stream is larger even without it.
+200 complete at both loads: `TestFullNodeKeepsCompletingUploads`. A fixed least rate was rejected, because 64 keys could then keep the whole pool with a trickle.
+An upload that needs over 8 s is aborted as before.

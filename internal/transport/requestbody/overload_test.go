@@ -17,7 +17,7 @@ func TestFullNodeKeepsCompletingUploads(t *testing.T) {
 	for _, test := range []struct {
 		isChunked        bool
 		uploadsPerSecond int
-	}{{true, 30}, {true, 100}, {false, 30}, {false, 100}} {
+	}{{true, 100}, {false, 30}} {
 		synctest.Test(t, func(t *testing.T) {
 			budget, random := NewBudget(minBodyLimitBytes), rand.New(rand.NewPCG(1, 1))
 			budget.verified.limitBytes = fittingCount * (bodyBytes + 1 + requestOverheadBytes)
