@@ -1,5 +1,7 @@
 # The crash of a host with an etcd member and a server abandoned a segment
 
+[One rule](numbers-after-a-cold-start.md) has since replaced this fix, with its remainders and tests. `HandleResume` now counts a suspension as a pause (`TestOwnerOnAResumedMachineStartsNoEntryUntilItsBackupConfirms`).
+
 **Found by** an independent, model-run test of failovers. The leader of an external etcd and one server were killed together. All 18 streams of that server jumped, and 6 of 9 RTMP streams had 15 of 16 segments.
 
 **Cause.** The [fix for a paused holder](bug-paused-holder-reuses-numbers-after-a-rollback.md) made a takeover jump whenever the cold-start minimum had risen since the partner's last answer.

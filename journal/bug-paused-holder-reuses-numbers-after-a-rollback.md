@@ -24,7 +24,7 @@ etcd is copied while the owner is paused. The backup takes over and saves number
 The first rule [has since been narrowed](bug-crash-with-an-etcd-member-abandons-a-segment.md), because it also applied to an ordinary crash.
 With an external etcd, such a failover takes one more round trip. After a pause, the first save waits for one ping.
 
-**Remainders,** by reasoning. Each needs an undetected rollback, and the loss of every node that has seen the later epoch.
+**Remainders,** by reasoning. Each needs an undetected rollback, and the loss of every node that has seen the later epoch. [The last two are fixed](numbers-after-a-cold-start.md).
 
 - An entry that a partitioned owner sends within those 2 s keeps its number. The lost epoch has the same upload there, unless the publisher has skipped or changed it.
 - If both holders outlast a lost forced failover, they later reserve its numbers.

@@ -48,17 +48,27 @@ func startDelayedClient(t *testing.T, etcd *metadatatest.Etcd, keySuffix string,
 	return client
 }
 
-// The renewal of the uptime lease simulates a start of etcd that changes no connection.
 func TestSwapThatAProxyDelaysAcrossAStartOfAnExternalEtcdConflicts(t *testing.T) {
 	t.Parallel()
+	checkDelayedSwapConflicts(t, metadata.SwapOptions{IsUnsealed: true})
+}
+
+func TestSealedSwapThatAProxyDelaysAcrossAStartOfAnExternalEtcdConflicts(t *testing.T) {
+	t.Parallel()
+	checkDelayedSwapConflicts(t, metadata.SwapOptions{GrantsNumbers: true})
+}
+
+// The renewal of the uptime lease simulates a start of etcd that changes no connection.
+func checkDelayedSwapConflicts(t *testing.T, options metadata.SwapOptions) {
 	etcd := startExternalEtcd(t)
 	etcdClient := openMaintenance(t, etcd).GetEtcdClient()
 	client := startDelayedClient(t, etcd, "/s", func() {
+		time.Sleep(leaseResolution) // A sealed swap does not wait until a start is detectable.
 		if _, err := etcdClient.KeepAliveOnce(t.Context(), uptimeLeaseID); err != nil {
 			t.Errorf("renew the uptime lease: %v", err)
 		}
 	})
-	_, isSwapped, err := client.SwapStream(t.Context(), getRecord(t, client, "s"), metadata.SwapOptions{IsUnsealed: true})
+	_, isSwapped, err := client.SwapStream(t.Context(), getRecord(t, client, "s"), options)
 	requireSuccess(t, err)
 	if isSwapped {
 		t.Error("the swap was applied under the minimum number from before the start")
@@ -192,7 +202,7 @@ func TestSwapThatReplacesAPartnerConflictsAfterAColdStart(t *testing.T) {
 	t.Parallel()
 	etcd := startExternalEtcd(t)
 	client := etcd.StartClient(t, newMember("a"))
-	record, options := getRecord(t, client, "s"), metadata.SwapOptions{ReplacesPartner: true}
+	record, options := getRecord(t, client, "s"), metadata.SwapOptions{GrantsNumbers: true}
 	time.Sleep(leaseResolution)
 	_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID)
 	requireSuccess(t, err)
@@ -203,28 +213,19 @@ func TestSwapThatReplacesAPartnerConflictsAfterAColdStart(t *testing.T) {
 	swapWithOptions(t, client, current, options)
 }
 
-func TestRecordShowsWhetherAConnectionHasOutlastedTheColdStart(t *testing.T) {
+func TestRecordShowsWhenAColdStartWasFirstSeen(t *testing.T) {
 	t.Parallel()
 	etcd := startExternalEtcd(t)
 	client := etcd.StartClient(t, newMember("a"))
 	getRecord(t, client, "s")
-	readState := func(after time.Time) metadata.StoreState {
-		time.Sleep(leaseResolution)
-		_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID) // As an election does.
-		requireSuccess(t, err)
-		current, _, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"}, metadata.SwapOptions{ReplacesPartner: true})
-		if requireSuccess(t, err); current.Store.ColdStartMinimum < uint64(after.UnixMicro()) {
-			t.Fatalf("ColdStartMinimum = %d, expected a time after %v", current.Store.ColdStartMinimum, after)
-		}
-		return current.Store
-	}
+	time.Sleep(leaseResolution)
 	electedAt := time.Now()
-	if since := readState(electedAt).ConnectedSince; since.IsZero() || since.After(electedAt) {
-		t.Errorf("ConnectedSince = %v, expected a time before the election at %v", since, electedAt)
-	}
-	stoppedAt := time.Now()
-	replaceVolume(t, etcd, etcd.Settings[0].DataDir)
-	if since := readState(stoppedAt).ConnectedSince; since.Before(stoppedAt) {
-		t.Errorf("ConnectedSince = %v, expected a time after the restart at %v", since, stoppedAt)
+	_, err := openMaintenance(t, etcd).GetEtcdClient().KeepAliveOnce(t.Context(), uptimeLeaseID) // As an election does.
+	requireSuccess(t, err)
+	current, _, err := client.SwapStream(t.Context(), metadata.StreamRecord{Stream: "s"}, metadata.SwapOptions{GrantsNumbers: true})
+	requireSuccess(t, err)
+	first, later := current.Store, getRecord(t, client, "s").Store
+	if first.ColdStartMinimum == 0 || first.ColdStartSeenAt.Before(electedAt) || later != first {
+		t.Errorf("states = %+v and %+v, expected one minimum that was seen after %v", first, later, electedAt)
 	}
 }

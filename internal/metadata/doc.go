@@ -50,7 +50,7 @@
 //	keys/NAME                   SHA-256 of the stream key, until a takedown
 //	unconfirmed-takedowns/NAME  the record that a takedown has replaced, until its servers have confirmed that
 //	event-outbox/RANDOM         the events of one change, until a directory node moves them to the feed
-//	pending-swaps/NAME          with an external etcd, an unsealed swap, until any access to the record completes it
+//	pending-swaps/NAME          with an external etcd, a swap that grants numbers, until any access to the record completes it
 //	webhooks/HASH               the sender and the cursor of one URL, until a restore
 //	recovery/, republished/     what nodes write back to a fenced etcd, until the restore ends
 //	initialization              keeps a late `bitlark etcd init` out of an emptied etcd, while that command runs

@@ -14,7 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// pendingSwap is an unsealed swap in an external etcd between its two transactions. A proxy can delay either one until
+// pendingSwap is a swap that grants numbers in an external etcd, between its two transactions. A proxy can delay either one until
 // etcd has started from an old copy, and no condition can detect that start:
 //
 //   - The first stores the pendingSwap, on the conditions of the swap, and so decides it. The uptime check follows, so the
@@ -28,9 +28,10 @@ type pendingSwap struct {
 	ColdStartMinimum uint64       `json:"cold_start_minimum"`
 	Events           []api.Event  `json:"events,omitempty"`
 	EventTime        time.Time    `json:"event_time"`
+	IsSealed         bool         `json:"is_sealed,omitempty"`
 }
 
-// swapInTwoPhases is SwapStream for an unsealed epoch in an external etcd.
+// swapInTwoPhases is SwapStream for a swap that grants numbers in an external etcd.
 func (c *StreamStore) swapInTwoPhases(
 	ctx context.Context, record StreamRecord, options SwapOptions, events []api.Event, eventTime time.Time,
 ) (current StreamRecord, swapped bool, err error) {
@@ -38,7 +39,7 @@ func (c *StreamStore) swapInTwoPhases(
 		return StreamRecord{}, false, err
 	}
 	record.Writer = c.etcd.GetWriter()
-	own := pendingSwap{record, record.Revision, record.Store.ColdStartMinimum, events, eventTime}
+	own := pendingSwap{record, record.Revision, record.Store.ColdStartMinimum, events, eventTime, !options.IsUnsealed}
 	encoded := store.EncodeValue(own)
 	mayBeStored, err := c.storePendingSwap(ctx, own, encoded, options)
 	if err != nil {
@@ -142,7 +143,7 @@ func (c *StreamStore) resolvePendingSwaps(ctx context.Context, entries []*mvccpb
 // completePendingSwap applies pending if it is stored as encoded, and deletes it unless the outcome is unknown.
 func (c *StreamStore) completePendingSwap(ctx context.Context, pending pendingSwap, encoded string) (StreamRecord, bool, error) {
 	stream := pending.Record.Stream
-	current, swapped, err := c.swapStream(ctx, pending.Record, SwapOptions{IsUnsealed: true},
+	current, swapped, err := c.swapStream(ctx, pending.Record, SwapOptions{IsUnsealed: !pending.IsSealed, GrantsNumbers: true},
 		[]clientv3.Cmp{comparePendingSwap(stream, encoded)},
 		append(buildOutboxWrites(pending.EventTime, stream, pending.Events...), clientv3.OpDelete(pendingSwapPrefix+stream)),
 		c.keys.keyFollower.getAccessRevision())

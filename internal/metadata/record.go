@@ -61,6 +61,11 @@ type StreamRecord struct {
 	FirstNumber uint64 `json:"first_number"`
 	// PositionOffset is the first position that Epoch assigns, minus FirstNumber.
 	PositionOffset uint64 `json:"position_offset,omitempty"`
+	// EpochColdStart is the Store.ColdStartMinimum that the writer of Epoch had read, so Epoch is younger than that cold start.
+	EpochColdStart uint64 `json:"epoch_cold_start,omitempty"`
+	// DeferredMinimum, unless 0, is a cold-start minimum that the next number to begin must exceed, in a later epoch.
+	// Until then, the owner saves only the uploads that continue an open segment.
+	DeferredMinimum uint64 `json:"deferred_minimum,omitempty"`
 	// Tail is the newest entry known to be saved before Epoch. Its Number is 0 if there is none.
 	Tail EntryHeader `json:"tail,omitzero"`
 	// ExpiredThrough is a lower bound of the highest position that has left the window.
@@ -86,9 +91,8 @@ type StreamRecord struct {
 type StoreState struct {
 	// ColdStartMinimum is above every number that was assigned before etcd's last cold start, or 0 if it has had none.
 	ColdStartMinimum uint64
-	// ConnectedSince is the start of a connection of this process to an etcd member that has outlasted that cold start, if it is
-	// earlier. It is zero if unknown. See store.History.
-	ConnectedSince time.Time
+	// ColdStartSeenAt is when this process has first read that value, which is after the cold start.
+	ColdStartSeenAt time.Time
 	// IsReadOnly is true if a read has found that etcd is full, so that a swap would fail.
 	IsReadOnly bool
 }
@@ -101,11 +105,14 @@ type SwapOptions struct {
 	RemovedHolders []cluster.NodeID
 	// IsUnsealed marks an epoch that follows no seal. Its swap is a conflict if the record's Store.ColdStartMinimum is outdated.
 	IsUnsealed bool
-	// ReplacesPartner marks a sealed epoch without the other holder. It has the same conflict, but waits for no election.
-	ReplacesPartner bool
+	// GrantsNumbers marks a swap that gives numbers to a pair that could not use them before: it replaces a holder, or raises
+	// ReservedLimit. It has the same conflict, but waits for no election.
+	GrantsNumbers bool
 	// FailoverReason, unless "", marks an epoch that replaces a failed holder.
 	FailoverReason string
 }
+
+func (o SwapOptions) checksColdStart() bool { return o.IsUnsealed || o.GrantsNumbers }
 
 // VoterConfiguration names the servers whose votes decide whether the holders of an epoch may be replaced without a seal.
 type VoterConfiguration struct {

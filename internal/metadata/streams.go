@@ -111,7 +111,7 @@ func (c *StreamStore) SwapStream(
 ) (current StreamRecord, swapped bool, err error) {
 	now := time.Now()
 	events := record.announceChanges(now, options.FailoverReason)
-	if options.IsUnsealed && c.etcd.IsExternal() {
+	if options.checksColdStart() && c.etcd.IsExternal() {
 		return c.swapInTwoPhases(ctx, record, options, events, now)
 	}
 	return c.swapStream(ctx, record, options, nil, buildOutboxWrites(now, record.Stream, events...), c.keys.keyFollower.getAccessRevision())
@@ -142,7 +142,7 @@ func (c *StreamStore) swapStream(
 	} else if record.Retired != record.isStoredAsRetired {
 		writes = append(writes, clientv3.OpDelete(presentKey))
 	}
-	if options.IsUnsealed || options.ReplacesPartner {
+	if options.checksColdStart() {
 		checkUptime := c.etcd.ConfirmUptime
 		if options.IsUnsealed {
 			checkUptime = c.etcd.WaitUntilStartIsDetectable
@@ -162,7 +162,7 @@ func (c *StreamStore) swapStream(
 			append(conflictReads, clientv3.OpGet(end.getKey()))
 	}
 	pendingIndex := len(conflictReads)
-	if c.etcd.IsExternal() && !options.IsUnsealed { // An unsealed swap has compared its own pending swap.
+	if c.etcd.IsExternal() && !options.checksColdStart() { // Any other swap has compared its own pending swap.
 		conditions = append(conditions, store.CompareRevision(pendingSwapPrefix+record.Stream, 0))
 		conflictReads = append(conflictReads, c.buildPendingSwapReads(record.Stream)...)
 	}
@@ -244,7 +244,7 @@ func (c *StreamStore) decodeStreamReads(stream string, responses []*etcdserverpb
 			break
 		}
 	}
-	record.Store.ColdStartMinimum, record.Store.ConnectedSince = known.ColdStartMinimum, known.ConnectedSince
+	record.Store.ColdStartMinimum, record.Store.ColdStartSeenAt = known.ColdStartMinimum, known.ColdStartSeenAt
 	return record, err
 }
 

@@ -48,8 +48,9 @@
 //
 // An embedded member that starts with data and finds no running quorum cannot tell whether that data is an old copy.
 // Before it serves, it stores the time in microseconds as the cold-start minimum. An epoch without a seal begins above
-// it: that of a new or retired stream, of restarted holders, or of a forced failover. Running pairs keep their numbers, and a new
-// cluster starts at 1. The epoch and numbers of a takedown, and the order of a key, also continue above it, so they
+// it: that of a new or retired stream, of restarted holders, or of a forced failover. Running pairs keep their reserved numbers
+// (package ownership has that rule), and a new cluster starts at 1.
+// The epoch and numbers of a takedown, and the order of a key, also continue above it, so they
 // outrank a lost history at a later restore. With an external etcd the nodes raise the minimum number, also after a mere
 // election. At each new connection they read the expiry of a lease that nobody renews, which each new leader
 // postpones.

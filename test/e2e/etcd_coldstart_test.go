@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"net/http"
+	"syscall"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
@@ -34,4 +36,30 @@ func TestUndetectedRollbackOfEtcdReusesNoNumber(t *testing.T) {
 		checkSegmentStatus(t, c, "chess", number, http.StatusOK)
 		lastNumber = number
 	}
+}
+
+func TestPausedOwnerFinishesItsSegmentAfterARestartOfEtcd(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	u := &partUploader{t: t, testBroadcast: &testBroadcast{Stream: "chess", Key: c.CreateKey("chess")}, baseURL: c.DirectoryURLs[0], broadcastID: "a"}
+	u.saveParts(true)
+	viewer := startViewer(t, c.DirectoryURLs, "chess", "region-1")
+	u.waitForDelivery(viewer)
+	u.saveParts(false)
+	holders := c.GetStream("chess")
+	c.SignalNode(holders.Owner, syscall.SIGSTOP)
+	c.KillNode(holders.Backup)
+	c.KillNode(etcdID)
+	c.RestartNodes(etcdID)
+	time.Sleep(1500 * time.Millisecond) // The pause exceeds the timeout of a partner.
+	c.SignalNode(holders.Owner, syscall.SIGCONT)
+	u.saveParts(true)
+	openNumber := u.number
+	u.saveParts(true)
+	u.waitForDelivery(viewer)
+	if openNumber != 2 || u.number <= openNumber+1 {
+		t.Errorf("numbers = %d and %d, expected 2 and a jump", openNumber, u.number)
+	}
+	checkWindow(t, u.baseURL, "chess", u.listEvents())
+	viewer.checkDeliveries(t, u.testBroadcast)
 }

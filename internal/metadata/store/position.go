@@ -52,10 +52,8 @@ type History struct {
 	Fence Fence
 	// ColdStartMinimum is the value of ColdStartKey in a recent transaction.
 	ColdStartMinimum uint64
-	// ConnectedSince is the first answer of the oldest connection that has returned ColdStartMinimum, or zero without a minimum.
-	// Unless it leads to a proxy, its member has run from then until after the raise. etcd has then lost no data in between,
-	// unless that member was in a minority.
-	ConnectedSince time.Time
+	// ColdStartSeenAt is the end of the first such transaction, or zero without a minimum.
+	ColdStartSeenAt time.Time
 	// IsAdopted is true if the process has started without a position, and taken etcd's.
 	IsAdopted bool
 	// IsDisproved is true if an etcd that had the adopted position was fenced. That position is then no evidence.

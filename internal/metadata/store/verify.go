@@ -122,8 +122,8 @@ func (c *Conn) CommitIfContinued(
 		return TransactionResult{}, err
 	}
 	c.UpdateHistory(func(known *History) {
-		if known.ColdStartMinimum != coldStartMinimum || response.answeringSince.Before(known.ConnectedSince) {
-			known.ColdStartMinimum, known.ConnectedSince = coldStartMinimum, response.answeringSince
+		if known.ColdStartMinimum != coldStartMinimum {
+			known.ColdStartMinimum, known.ColdStartSeenAt = coldStartMinimum, time.Now()
 		}
 	})
 	result := TransactionResult{Responses: response.Responses, Revision: revision, IsRepeated: attemptCount.Load() > 1}

@@ -215,7 +215,7 @@ func (co *coordinator) admitTransition(reason Reason) bool {
 	s, t := co.stream, co.transition
 	n, b := s.node, &s.node.budgets
 	slots, slotTicket := &b.otherEpochs, &t.otherEpochTicket
-	if reason.IsFailure() || reason == ReasonHandover {
+	if reason.IsFailure() || reason == ReasonHandover || reason == ReasonColdStart {
 		slots, slotTicket = &b.takeovers, &t.takeoverTicket
 	}
 	switch {

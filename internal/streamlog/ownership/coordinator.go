@@ -68,6 +68,8 @@ func (co *coordinator) findReason() Reason {
 		return ReasonFailover
 	case co.mustHandOver():
 		return ReasonHandover
+	case co.isDeferredJumpDue():
+		return ReasonColdStart
 	case s.sealReason == ReasonRetire || s.requests.findBroadcastChange() != nil || s.activity.isFinalEndDue():
 		return ReasonBroadcast
 	case s.recoverer.resolution != nil && s.appender.pending == nil:

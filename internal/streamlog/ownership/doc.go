@@ -120,6 +120,7 @@
 //     failure that may have blocked uploads postpones that timeout.
 //   - rebalance: The backup can leave the owner's failure domain or region, a voter has voted for a forced failover
 //     that did not happen, or a prompt server can replace a slow holder.
+//   - cold-start: A jump above the cold-start minimum has waited for an open segment (coldstart.go).
 //   - retire: The last segment of an ended broadcast has expired.
 //
 // # Voters
@@ -187,7 +188,8 @@
 // # Tests
 //
 // The tests check the invariants in seeded fault schedules, whose failures print their -seed; with each safety rule
-// removed from the source; in every state of the models of the takeover, the voters, parts and renditions; and on processes:
+// removed from the source; in every state of the models of the takeover, the voters, parts, renditions and a cold start;
+// and on processes:
 //
 //	go test ./internal/streamlog/ownership -schedules 3000 -timeout 30m
 //	go test ./internal/streamlog/ownership -run Detects -mutations -timeout 30m

@@ -63,4 +63,6 @@ const (
 	ReasonForcedFailover Reason = "jump"
 	// ReasonResolve is the return of a holder whose epoch a forced failover has closed.
 	ReasonResolve Reason = "resolve"
+	// ReasonColdStart is the jump above the cold-start minimum that has waited for an open segment.
+	ReasonColdStart Reason = "cold-start"
 )

@@ -68,7 +68,7 @@ func (m *multiplexer) offerUpload(request *queuedRequest) {
 	q := &m.stream.requests
 	renditionIndex, found := m.header.Renditions.FindIndex(request.Rendition)
 	if !found || m.isDecided[renditionIndex] || request.BroadcastID != m.stream.record.BroadcastID ||
-		q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) {
+		q.isPassed(&request.Request) || q.awaitsPredecessor(&request.Request) || q.awaitsJump(&request.Request) {
 		return
 	}
 	if m.bodySize+len(request.Body) > m.stream.node.maxSegmentBytes || !q.hasCurrentKey(request) ||

@@ -6,7 +6,6 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/metadata"
-	"bitlark.example/bitlark/internal/timing"
 )
 
 // maxEndedBroadcasts covers three windows at the highest rate of broadcast starts.
@@ -52,10 +51,6 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 	minNumber := s.node.minNumber // A restored record may be older than the lost ones.
 	next.Epoch = max(next.Epoch, minNumber+1)
 	continueAbove(&next, minNumber)
-	// After a cold start of the metadata store, the record may be an old copy. Only both holders together exclude that.
-	if co.isUnsealed() || (co.replacesPartner(next) && co.suspectsLostEpoch(next)) {
-		continueAbove(&next, previous.Store.ColdStartMinimum)
-	}
 
 	duration := next.Tail.Duration
 	next.AwaitsSegment = previous.AwaitsSegment && (previous.BroadcastID == "" || next.Tail.BroadcastID != previous.BroadcastID)
@@ -82,9 +77,7 @@ func (co *coordinator) buildRecord(reason Reason, unsaved *unsavedEntry, owner, 
 			next.HasHeartbeats, next.AwaitsSegment = change.Kind == KindOpen, change.Kind == KindOpen && !previous.GetLocation().Live
 		}
 	}
-	if next.BroadcastID != "" {
-		next.ReservedLimit = max(next.ReservedLimit, next.GetFirstPosition()+min(countReservedPositions(duration), maxReservedCount))
-	}
+	co.grantNumbers(&next, reason, min(countReservedPositions(duration), maxReservedCount))
 
 	if s.isNamedIn(previous) { // Another server knows of no retried upload.
 		next.ExpiredThrough = max(next.ExpiredThrough, s.window.expiredThrough)
@@ -106,33 +99,6 @@ func (co *coordinator) isUnsealed() bool {
 func (co *coordinator) replacesPartner(next metadata.StreamRecord) bool {
 	s := co.stream
 	return s.role != roleNone && next.Owner != s.getPartner() && next.Backup != s.getPartner()
-}
-
-// suspectsLostEpoch reports whether the partner may have started a later epoch that the metadata store has lost, so that next must jump.
-// The cold-start minimum is the wall time of that start in microseconds. The epoch names this process, so it is younger.
-//
-// The crash of a host with both the partner and an etcd member also raises that minimum, and must abandon no open segment.
-// See journal/bug-crash-with-an-etcd-member-abandons-a-segment.md.
-func (co *coordinator) suspectsLostEpoch(next metadata.StreamRecord) bool {
-	s := co.stream
-	confirmedAt, state := timing.GetLater(s.detector.confirmedAt, s.node.startedAt), s.record.Store
-	if state.ColdStartMinimum <= uint64(max(s.node.getWallTime(confirmedAt).UnixMicro(), 0)) {
-		return false
-	}
-	wasPaused := confirmedAt.Before(s.node.pauseEndedAt)
-	// A connection that has outlasted the raise excludes a rollback, unless it leads to a proxy or to a member in a minority.
-	hasReconnected := state.ConnectedSince.IsZero() || state.ConnectedSince.After(confirmedAt)
-	if continuesOpenSegment(next) {
-		return wasPaused && hasReconnected
-	}
-	return wasPaused || hasReconnected
-}
-
-// continuesOpenSegment reports whether a jump of record would abandon a number that has saved parts or renditions.
-func continuesOpenSegment(record metadata.StreamRecord) bool {
-	tail := record.Tail
-	return (tail.Open != nil || (tail.Multiplex != nil && len(tail.Multiplex.Pending) > 0)) &&
-		tail.BroadcastID == record.BroadcastID && record.GetFirstPosition() == tail.GetPosition()+1
 }
 
 // buildSwapOptions returns the conditions for the swap of the result of buildRecord.

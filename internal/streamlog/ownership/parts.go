@@ -113,7 +113,7 @@ func (q *requestQueue) findFirstReady() int {
 	return slices.IndexFunc(q.queued, func(request *queuedRequest) bool {
 		isSaved := request.assigned.epoch == s.tail.Epoch && request.assigned != entryKey{} && request.assigned.position <= s.tail.GetPosition()
 		awaitsCommitMarker := request.Part != nil && isSaved && s.role == roleOwner && s.appender.commitMarkerWriteCount > 0
-		return !awaitsCommitMarker && !q.awaitsPredecessor(&request.Request)
+		return !awaitsCommitMarker && !q.awaitsPredecessor(&request.Request) && !q.awaitsJump(&request.Request)
 	})
 }
 

@@ -116,7 +116,7 @@ func (ra *recordAccess) startSwap(record metadata.StreamRecord, options metadata
 	if reason.IsFailure() {
 		options.FailoverReason = string(reason)
 	}
-	options.ReplacesPartner = s.coordinator.replacesPartner(record)
+	options.GrantsNumbers = s.coordinator.replacesPartner(record) || record.ReservedLimit > s.record.ReservedLimit
 	s.node.effects.SwapRecord(record, options)
 }
 

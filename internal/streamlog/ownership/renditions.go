@@ -70,6 +70,9 @@ func (s *stream) getNextRenditionUploadID(renditionIndex int) uploadID {
 
 // isRenditionOverdue reports whether the rendition with renditionIndex must close its next pending number without an upload.
 func (s *stream) isRenditionOverdue(multiplex metadata.Multiplex, renditionIndex int) bool {
+	if s.isJumpDeferred() {
+		return false
+	}
 	next := multiplex.FindNextPending(renditionIndex)
 	if next == nil || next.ClosePosition == 0 || next.ClosePosition > s.tail.GetPosition() { // The last is the entry that is being built.
 		return false

@@ -86,6 +86,10 @@ func (q *requestQueue) advanceRequests() {
 	q.queued = slices.DeleteFunc(q.queued, func(request *queuedRequest) bool {
 		q.assignRunBroadcast(request)
 		s.activity.observeUpload(&request.Request)
+		if q.needsRepetition(request) {
+			request.Respond(Outcome{Record: s.record, Redirected: true})
+			return true
+		}
 		expired := q.isExpired(request)
 		if expired {
 			problem := cmp.Or(q.explainMissingPredecessor(request), s.node.ExplainBlockedRecovery(s.name), s.node.ExplainDiskFaults(s.name),
@@ -110,6 +114,9 @@ func (q *requestQueue) advanceRequests() {
 	}
 	if len(q.queued) > 0 && s.isUnassigned() { // Another server may have got the predecessor of a part.
 		s.access.ensureRecentRecord()
+	}
+	if s.isJumpDeferred() { // Nothing is closed early.
+		return
 	}
 	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
 		s.appender.closeShort()

@@ -37,12 +37,22 @@ func (a *appender) extendReservedLimit() {
 		limit = maxPartReservedCount
 	}
 	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)
-	if next+count/2 > s.record.ReservedLimit {
-		extended := s.record
+	if !isReservationDue(s.record, next, count) || s.isJumpDeferred() {
+		return
+	}
+	extended := s.record
+	if minimum := s.record.Store.ColdStartMinimum; s.getNextNumber() <= minimum {
+		extended.DeferredMinimum = minimum
+	} else {
 		extended.ReservedLimit = next + count
 		extended.Playlist.ReservedSequenceLimit = s.getNextNumber() + count - extended.Playlist.SequenceOffset
-		s.access.updateRecord(extended)
 	}
+	s.access.updateRecord(extended)
+}
+
+// isReservationDue reports whether record reserves less than half of count positions from nextPosition.
+func isReservationDue(record metadata.StreamRecord, nextPosition, count uint64) bool {
+	return nextPosition+count/2 > record.ReservedLimit
 }
 
 func countReservedPositions(uploadDuration time.Duration) uint64 {

@@ -10,6 +10,9 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 		return
 	}
 	n.suspendedTotal = suspendedTotal
+	if duration > silenceTimeout {
+		n.pauseEndedAt = n.now
+	}
 	backdateTimes := func(instants ...*time.Time) {
 		for _, instant := range instants {
 			if !instant.IsZero() {
@@ -24,7 +27,7 @@ func (n *Node) HandleResume(suspendedTotal time.Duration) {
 	}
 	for _, s := range n.streams {
 		backdateTimes(&s.detector.confirmedAt, &s.detector.provedAt, &s.detector.partnerVerifiedAt, &s.access.verifiedAt, &s.access.readStartedAt)
-		backdateTimes(&s.detector.votes.quorumAt)
+		backdateTimes(&s.detector.votes.quorumAt, &s.appender.enteredAt)
 		for index := range s.detector.votes.sentAt {
 			backdateTimes(&s.detector.votes.sentAt[index])
 		}

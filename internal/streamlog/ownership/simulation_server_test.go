@@ -282,7 +282,9 @@ func (s *server) SwapRecord(record metadata.StreamRecord, options metadata.SwapO
 		return
 	}
 	s.callMetadata(func() {
-		if swapped = record.Revision == sim.record.Revision && !slices.ContainsFunc(options.ExpiredHolders, sim.hasLease) &&
+		isOutdated := (options.IsUnsealed || options.GrantsNumbers) && record.Store.ColdStartMinimum != sim.record.Store.ColdStartMinimum
+		record.Store = sim.record.Store
+		if swapped = record.Revision == sim.record.Revision && !isOutdated && !slices.ContainsFunc(options.ExpiredHolders, sim.hasLease) &&
 			!slices.ContainsFunc(options.RemovedHolders, sim.isRegistered); swapped {
 			sim.recordForcedFailover(record)
 			s.storeRecord(record)

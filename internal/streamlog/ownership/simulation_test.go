@@ -76,6 +76,8 @@ type simulation struct {
 	trace         []string
 	reasonCounts  map[ownership.Reason]int
 	violation     error
+	// hasLostHistory is true after an undetected rollback. That hides segments, so only two contents are a violation.
+	hasLostHistory bool
 	// sentBodyCount counts the segment bodies that servers have sent to each other.
 	sentBodyCount int
 }
@@ -142,7 +144,7 @@ func (sim *simulation) logEvent(format string, arguments ...any) {
 }
 
 func (sim *simulation) reportViolation(format string, arguments ...any) {
-	if sim.violation == nil {
+	if sim.violation == nil && (!sim.hasLostHistory || strings.HasPrefix(format, "two contents")) {
 		sim.violation = fmt.Errorf(format, arguments...)
 		sim.logEvent("VIOLATION: %v", sim.violation)
 	}
