@@ -102,6 +102,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [mass-resume](mass-resume.md): A mass resume on busy cores
 - [metadata-by-subject](metadata-by-subject.md): The metadata client, divided by subject
 - [node-lifecycle](node-lifecycle.md): Drains, duplicate IDs and the dashboard's data
+- [numbers-after-a-cold-start](numbers-after-a-cold-start.md): One rule for numbers after a cold start
 - [open-broadcast](open-broadcast.md): Opening a broadcast, and a bitrate that rises
 - [open-losses](open-losses.md): Attempts at the losses that stay open
 - [operator-reports](operator-reports.md): Faults that operators of other servers have reported
