@@ -79,8 +79,10 @@ func (s *Session) followRendition(ctx context.Context) error {
 	}
 	location, table := current.GetSnapshot().Location, s.service.slots
 	// A viewer whose rendition has ended with its broadcast has none to keep. Its slot grows as after a rise of the declared bitrate.
-	isForced := location.GetReplicaKey() != current.GetKey()
-	if isForced || table.canReserve(s.slot, location.SelectRendition(s.Rendition).BitrateBps) { // Otherwise the copy would be useless.
+	// Nor does a viewer keep a higher rendition than it asks for, as after a new broadcast that has raised the slot's.
+	requestedBps := location.SelectRendition(s.Rendition).BitrateBps
+	isForced := location.GetReplicaKey() != current.GetKey() || requestedBps < location.BitrateBps
+	if isForced || table.canReserve(s.slot, requestedBps) { // Otherwise the copy would be useless.
 		ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
 		defer cancel()
 		source, err := s.service.options.Hub.AcquireRendition(ctx, s.Stream, s.Rendition)

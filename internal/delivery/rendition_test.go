@@ -246,6 +246,24 @@ func TestViewerContinuesInABroadcastWithOtherRenditions(t *testing.T) {
 	})
 }
 
+func TestViewerOfAFullServerGetsNoHigherRenditionThanItAsksFor(t *testing.T) {
+	runScenario(t, func(_ *testing.T, f *fixture) {
+		b := f.startLadder()
+		b.declareRenditions("source")
+		b.stateMu.Lock()
+		b.nextLocation.BitrateBps = lowBitrateBps / 2
+		b.nextLocation.Renditions, _ = segment.NewRenditions([]segment.Rendition{{Name: "source", BitrateBps: lowBitrateBps / 2}})
+		b.stateMu.Unlock()
+		for range 5 { // The replica forgets the larger segment.
+			b.saveNumber()
+		}
+		link := setRendition(b.expectRendition(ladderJoinURL, "source", "").next, "low")
+		f.servers["a"].copyBps.Store(93 * testBitrateBps) // No new viewer fits.
+		b.declareRenditions("high", "low")
+		b.receiveNext(link, "low")
+	})
+}
+
 func TestMoveKeepsTheRendition(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		b := f.startLadder()
