@@ -135,6 +135,9 @@ func (p *poll) decideResponse(ctx context.Context, writer http.ResponseWriter, s
 		if p.choice.Action == selection.Refuse {
 			return decision{}, p.refuseSlowLink(state.newest)
 		}
+		if p.choice.NeedsNewerProof {
+			return decision{}, causeStale
+		}
 		if p.body != nil {
 			return p.reserveBody(ctx, state, refuseAt)
 		}

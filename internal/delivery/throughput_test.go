@@ -3,6 +3,7 @@ package delivery
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,4 +254,27 @@ func TestFirstBodyOfAResumePrecedesLiveDeliveries(t *testing.T) {
 			t.Errorf("the body waited %v, expected 0s", actual)
 		}
 	})
+}
+
+func TestBodyThatAnOldProofLeavesNoTimeIsNotBegun(t *testing.T) {
+	for _, test := range []struct {
+		transferTime, proofAge time.Duration
+		expectedStatus         int
+	}{
+		{time.Second, 4400 * time.Millisecond, http.StatusServiceUnavailable},
+		{time.Second, 4 * time.Second, http.StatusOK},
+		{100 * time.Millisecond, 4400 * time.Millisecond, http.StatusOK},
+	} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			link := f.joinViewers("a", 1)[0]
+			f.saveSegment(testStream, testBitrateBps)
+			f.servers["b"].isPartitioned.Store(true)
+			time.Sleep(test.proofAge)
+			f.reportTransferTime(test.transferTime)
+			actual := f.expectStatus(replaceServer(link, "b"), test.expectedStatus)
+			if actual.Code != http.StatusOK && !strings.Contains(actual.Body.String(), string(api.ProblemStaleReplica)) {
+				t.Errorf("refusal = %s, expected stale-replica", actual.Body)
+			}
+		})
+	}
 }

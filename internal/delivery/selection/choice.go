@@ -73,6 +73,8 @@ type Choice struct {
 	Action Action
 	// Deadline is when the body's last byte is due, or when a Wait ends.
 	Deadline time.Time
+	// NeedsNewerProof is true if State.CurrentAt is so old that the body would probably be reset at Deadline.
+	NeedsNewerProof bool
 	// boundAt is the end of the body's freshness bound, or zero if it is a first body or its link is unmeasured.
 	boundAt time.Time
 	// minDeadline, unless zero, is the earliest result of ComputeBodyDeadline.
@@ -185,6 +187,7 @@ func chooseByDeadline(state State) Choice {
 		mayBeSlowed := state.IsBehind && state.Estimate.Size > 0 && deadline.Sub(state.Now) < min(state.Newest.Duration, timeouts.SegmentDuration)
 		if isAdequate && (busyDelay > 0 || mayBeSlowed || !state.Now.Before(choice.LatestStart)) { // Nothing newer could replace a late body.
 			choice.Deadline = timing.GetLater(deadline, state.computeFirstDeadline())
+			choice.NeedsNewerProof = choice.Deadline.Sub(state.Now) < state.Estimate.PredictTransferTime(state.Newest.Size)+timeouts.PathAllowance
 		}
 		choice.LatestStart = timing.GetLater(choice.LatestStart, state.Now)
 		if state.IsBehind {

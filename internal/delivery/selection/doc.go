@@ -18,7 +18,7 @@
 //
 // A link that is unmeasured, or carries the newest segment in 2 s, gets that at any age, with the deadline of a first
 // body. Only if this server has measured it over 10% below the bitrate, and the body would end after 5.8 s, does the
-// table apply.
+// table apply. If the age of the proof leaves too little time for that body, the replica counts as stale.
 //
 // A successor that is not owed must also leave time for the viewers in the server's queue to receive it.
 //
