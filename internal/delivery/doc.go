@@ -124,6 +124,8 @@
 // (package admission) and the region has no admission hold. A viewer from another region asks to move back once in
 // returnRoundCount rounds of maintenance.
 //
+// HLS players also move if a backlog of their stream needs more than the link can send in time (backlog.go).
+//
 // The server reserves a slot on the target, for MoveLease, and then redirects the viewer: an HLS player at the start of
 // a reload, and others after one more response. The old slot stays until the target has answered, so the viewer can
 // return, up to maxReturnCount times. A target that cannot serve it sends it back, also after an answer if it has had no

@@ -80,9 +80,11 @@ func (s *Service) maintainSlots(now time.Time, round uint64) {
 	} else if hasAdmissionHold { // Viewers without a slot need the capacity more.
 		excessBps = 0
 	}
+	table.budget.SetCatchUpBps(moves.backlog.extraBps)
 	// A move costs a handshake, so a server that lacks CPU time starts only those of its own drain, unless the others have time.
 	if load.Draining || !s.options.IsCongested() || s.isSlow() {
 		s.startMoves(now, &moves, excessBps)
+		s.moveLatePlayers(now, &moves.backlog)
 	}
 }
 

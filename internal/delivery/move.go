@@ -35,10 +35,12 @@ type moveCandidates struct {
 	due, others []*slot
 	// movingBps is the rate of the slots whose move has started.
 	movingBps int64
+	backlog   backlogDemand
 }
 
 // addSlot requires added.mu.
 func (m *moveCandidates) addSlot(now time.Time, added *slot) {
+	m.backlog.addSlot(now, added)
 	list := &m.others
 	if added.audience.replica.IsDraining() || m.allowsReturns && added.region != m.region && (added.viewerID+m.round)%returnRoundCount == 0 {
 		list = &m.due
@@ -76,6 +78,27 @@ func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBp
 	}
 	for index := 0; excessBps > 0 && index < min(len(candidates.others), maxMovesPerRound-len(candidates.due)); index++ {
 		candidates.others[index].applyUpdate(startMove)
+	}
+}
+
+// moveLatePlayers moves the players of a backlog that exceed the link. They ask as new viewers, because a server without that much
+// room, or with a backlog of its own, would be as late. It requires s.slots.mu.
+func (s *Service) moveLatePlayers(now time.Time, backlog *backlogDemand) {
+	excessBps := s.slots.budget.GetCatchUpExcessBps() - backlog.movingBps
+	for _, candidate := range backlog.candidates {
+		if excessBps <= 0 {
+			return
+		}
+		excessBps -= candidate.requiredBps
+		candidate.slot.applyUpdate(func(moved *slot) {
+			if moved.lease.CanMove(now) { // startMoves may have chosen it.
+				moved.lease.RequestMove(now)
+				s.requestMove(placement.RouteRequest{
+					Stream: string(moved.audience.key), Region: moved.region, Kind: placement.ViewerNew, ViewerID: moved.viewerID,
+					ExcludedServer: s.options.Self.ID, IsPlayer: true,
+				}, moved)
+			}
+		})
 	}
 }
 

@@ -30,6 +30,7 @@ type Budget struct {
 	reserve       cpuReserve
 	moves         moveLimit
 	backgroundBps int64
+	catchUpBps    int64
 	absentBps     int64
 	lateRepair    lateRepair
 	nextRetryAt   time.Time // It belongs to ScheduleRetry.
@@ -46,6 +47,14 @@ func (b *Budget) SetCopyBps(copyBps int64) { b.load.CopyBps = copyBps }
 // SetBackgroundBps records the rate to keep free for window fetches and repair.
 func (b *Budget) SetBackgroundBps(backgroundBps int64) {
 	b.backgroundBps = min(backgroundBps, b.computeShare(maxBackgroundPercent))
+}
+
+// SetCatchUpBps records what admitted viewers need beyond their reservations to catch up in time. Only displaced viewers may take it.
+func (b *Budget) SetCatchUpBps(catchUpBps int64) { b.catchUpBps = catchUpBps }
+
+// GetCatchUpExcessBps returns the rate of viewers that must move to other servers so that the others catch up in time.
+func (b *Budget) GetCatchUpExcessBps() int64 {
+	return max(b.getReservedBps()+b.catchUpBps-b.computeShare(displacedTotalPercent), 0)
 }
 
 // getBackgroundBps has no limit for a late repair.
@@ -71,7 +80,7 @@ func (b *Budget) GetFreeBps(kind placement.ViewerKind) int64 {
 	limitBps := b.computeShare(displacedTotalPercent) - b.load.CopyBps - b.getBackgroundBps()
 	if kind != placement.ViewerDisplaced {
 		limitBps = min(b.computeShare(newViewerPercent), b.computeShare(newTotalPercent)-b.load.CopyBps,
-			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps())
+			b.computeShare(newReservedPercent)-b.load.CopyBps-b.getBackgroundBps()-b.catchUpBps)
 		limitBps -= b.getUncoveredAbsentBps()
 		limitBps = min(limitBps-b.restart.remainingBps, max(limitBps-b.displaced.getExpectedBps(), b.load.ViewerBps+b.getTurnoverBps(kind)))
 	}
