@@ -21,4 +21,6 @@ and must refuse new viewers only in the second. A cannot help: it has no capacit
 Answering 503 in both means that a region's new viewers are refused everywhere for as long as any node that could refuse its displaced viewers is silent. That is any directory node of 17 regions, so one
 crash would stop all of their joins until an operator removed the node. etcd's leases do not shorten that, because a node without one still answers viewers. Each server keeps 9% of its capacity for displaced viewers instead.
 
+A second model-run reading confirmed this, with one more premise: the displaced viewer reaches only A. Otherwise a redirect to B would be a message.
+
 **Test.** `TestAdmissionHoldReachesADirectoryNodeAcrossAPartition`, an expected failure.

@@ -19,3 +19,14 @@ The reserve ends after 6 s without a resume request, and after 30 s at most. Nei
 Slots expire after 10 s, although their tokens last 30 s, so the reserve is 0. With one restart in the fence, 14 to 16 lost their slots, with and without the fix; that is not traced. The Go viewer also logged waits of 7.5 to 16 s, beyond the 6 s. No further fix was tried. `TestServerKeepsCapacityForViewersThatCouldNotReachIt` is an expected failure.
 
 **Tests.** `TestRestartedServerKeepsCapacityForItsReturningViewers`, `TestRestartedServerAdmitsNewViewersOutsideItsReserve` and `TestRestartReserveExpires`. They pass the rate on in memory; only the runs above covered the file.
+
+## A server that nobody remembers
+
+With an empty disk, a server learns its former viewers from a directory node. If those had restarted too, it reserved nothing. That was found by reading.
+
+A server that replaces its predecessor's registration with an empty disk now keeps its whole capacity for displaced viewers, for 30 s or until a directory node answers.
+A directory node also answers "none", if the predecessor's last report had no viewer, or if it has itself run for 30 s without one.
+
+**Cost.** After such a double fault, that server admits no new viewer for 30 s, even if it had none. **Limit.** If etcd has lost the predecessor's registration too, the server looks like a new one.
+
+**Tests.** `TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers`, `TestDirectoryNodeDeniesFormerViewersOnlyWithEvidence`, and on real processes `TestServerWithAnEmptyDiskAdmitsNewViewersOnlyIfADirectoryNodeRemembersIt`.

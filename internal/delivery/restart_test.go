@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -76,8 +75,27 @@ func TestServerWithAnEmptyDiskTakesItsReserveFromTheFirstDirectoryNode(t *testin
 func TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		f.joinViewers("a", 88)
+		f.servers["b"].AssumeFullRestartReserve()
 		f.saveAfter(timeouts.FreshnessBound)
-		knownissue.ExpectFailure(t, func(t testing.TB) { f.expectNoJoin(t, "b") })
+		f.expectNoJoin(t, "b")
+		f.saveAfter(token.Lifetime)
+		f.joinViewers("b", 88)
+	})
+}
+
+func TestReportOfADirectoryNodeReplacesAnAssumedReserve(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		f.servers["a"].AssumeFullRestartReserve()
+		f.servers["a"].SetRestartReserveBps(0)
+		f.servers["b"].SetRestartReserveBps(0)
+		f.servers["b"].AssumeFullRestartReserve()
+		f.servers["c"].AssumeFullRestartReserve()
+		f.servers["c"].SetRestartReserveBps(0)
+		f.servers["c"].SetRestartReserveBps(50 * testBitrateBps)
+		for server, freeCount := range map[string]int{"a": 88, "b": 88, "c": 38} {
+			f.joinViewers(server, freeCount)
+			f.expectNoJoin(t, server)
+		}
 	})
 }
 

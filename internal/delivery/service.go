@@ -200,6 +200,11 @@ func (s *Service) SetRestartReserveBps(reserveBps int64) {
 	s.slots.updateBudget(func(budget *admission.Budget) { budget.SetRestartReserveBps(reserveBps) })
 }
 
+// AssumeFullRestartReserve is for a server that has lost the record of its previous run. SetRestartReserveBps replaces the assumption.
+func (s *Service) AssumeFullRestartReserve() {
+	s.slots.updateBudget(func(budget *admission.Budget) { budget.AssumeFullRestartReserve() })
+}
+
 // ListStreamLoads returns the audience of each replica key that has one.
 func (s *Service) ListStreamLoads() map[string]placement.StreamLoad {
 	s.slots.mu.Lock()

@@ -126,6 +126,11 @@ func (c *Membership) checkProcessStopped(ctx context.Context, id cluster.NodeID,
 	return probes.Wait()
 }
 
+// HasLostPredecessorDisk reports whether this server has replaced a registration with an empty data-dir. It requires WaitForRegistration.
+func (c *Membership) HasLostPredecessorDisk() bool {
+	return c.hasStartedEmpty && c.GetPredecessorBootID() != 0
+}
+
 // GetPredecessorBootID returns the process whose registration this one has replaced at its start, or 0. It requires WaitForRegistration.
 func (c *Membership) GetPredecessorBootID() cluster.BootID {
 	return cluster.BootID(c.predecessorBootID.Load())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"path/filepath"
 	"time"
 )
@@ -34,7 +35,15 @@ func (s *server) keepRestartReserve(dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	s.delivery.SetRestartReserveBps(reserveBps)
+	if reserveBps > 0 {
+		s.delivery.SetRestartReserveBps(reserveBps)
+	}
+	s.addServices(func(context.Context) error { // Services start after the registration, and before the first public request.
+		if s.metadata.HasLostPredecessorDisk() {
+			s.delivery.AssumeFullRestartReserve()
+		}
+		return nil
+	})
 	s.expectsResumes = reserveBps > 0 && s.publicTLS != nil
 	s.addServices(newStateFile(path, s.delivery.GetRestartReserveBps, s.Logger).saveChanges)
 	return nil

@@ -19,13 +19,23 @@ type restartReserve struct {
 	remainingBps int64
 	startedAt    time.Time
 	isKnown      bool
+	// isAssumed is true while nobody has told the server how many viewers it had. isReported is true once somebody has, even none.
+	isAssumed, isReported bool
 }
 
 // SetRestartReserveBps keeps reserveBps, the last GetRestartReserveBps of the previous run, for displaced viewers.
 // Only the first rate above 0 counts: that from the server's disk, or else from a directory node.
 func (b *Budget) SetRestartReserveBps(reserveBps int64) {
-	if !b.restart.isKnown && reserveBps > 0 {
-		b.restart = restartReserve{remainingBps: min(reserveBps, b.capacityBps), isKnown: true}
+	if !b.restart.isKnown && (reserveBps > 0 || b.restart.isAssumed) {
+		b.restart = restartReserve{remainingBps: min(reserveBps, b.capacityBps), isKnown: reserveBps > 0}
+	}
+	b.restart.isReported = true
+}
+
+// AssumeFullRestartReserve keeps the whole capacity for displaced viewers until the reserve expires, or SetRestartReserveBps is called.
+func (b *Budget) AssumeFullRestartReserve() {
+	if !b.restart.isReported {
+		b.restart = restartReserve{remainingBps: b.capacityBps, isAssumed: true}
 	}
 }
 

@@ -157,6 +157,7 @@ type fakeServer struct {
 	admittedCount       uint64
 	viewerBps           int64
 	restartReserveBps   atomic.Int64
+	restartReserveCount atomic.Int64
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
 	networkDelay        atomic.Int64 // A time.Duration.
@@ -219,7 +220,10 @@ func (s *fakeServer) GetLoad() (load placement.ServerLoad) {
 	return load
 }
 
-func (s *fakeServer) SetRestartReserveBps(reserveBps int64) { s.restartReserveBps.Store(reserveBps) }
+func (s *fakeServer) SetRestartReserveBps(reserveBps int64) {
+	s.restartReserveBps.Store(reserveBps)
+	s.restartReserveCount.Add(1)
+}
 
 func (s *fakeServer) ListStreamLoads() map[string]placement.StreamLoad {
 	loads := make(map[string]placement.StreamLoad)

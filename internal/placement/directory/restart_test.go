@@ -34,3 +34,22 @@ func TestServerWithAnEmptyDiskKeepsCapacityForItsFormerViewers(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryNodeDeniesFormerViewersOnlyWithEvidence(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const unreportedBps = -1
+		server := f.servers["west-server-0"]
+		time.Sleep(time.Second)
+		if actual := server.restartReserveCount.Load(); actual != 0 {
+			t.Errorf("new directory nodes have announced %d reserves, expected none", actual)
+		}
+		server.restartReserveBps.Store(unreportedBps)
+		resume := server.pauseServer(t)
+		time.Sleep(2 * token.Lifetime)
+		resume()
+		time.Sleep(2 * time.Second)
+		if actual := server.restartReserveBps.Load(); actual != 0 {
+			t.Errorf("reserve after the expiry of all tokens = %d bit/s, expected the announcement of 0", actual)
+		}
+	})
+}

@@ -77,6 +77,7 @@ type Options struct {
 // Service is one directory node.
 type Service struct {
 	options           Options
+	startedAt         time.Time
 	pool              *wire.Pool
 	forwarder         *forwarder
 	metrics           *metrics
@@ -116,6 +117,7 @@ func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
 func New(options Options) *Service {
 	s := &Service{
 		options:           options,
+		startedAt:         time.Now(),
 		pool:              wire.NewPool(options.Network),
 		random:            rand.New(runtimeSource{}),
 		reported:          make(chan struct{}),

@@ -37,13 +37,20 @@ func (s *session) isReporting(now time.Time) bool {
 }
 
 // announceFormerViewers tells a server that has restarted since previous, which may be nil, what its
-// viewers need. Its own record of that is lost with its disk.
-func (s *session) announceFormerViewers(previous *session, load placement.ServerLoad) {
-	if previous != nil && previous.load.ViewerBps > 0 && load.AdmittedCount < previous.load.AdmittedCount {
-		select {
-		case s.commands <- &directorypb.Command{FormerViewerBps: previous.load.ViewerBps}:
-		default:
-		}
+// viewers need. Its own record of that is lost with its disk. Without previous, it had none unless this node's uptime is too short to tell.
+func (s *session) announceFormerViewers(previous *session, load placement.ServerLoad, uptime time.Duration) {
+	var formerBps int64
+	switch {
+	case previous == nil && uptime < token.Lifetime:
+		return
+	case previous != nil && load.AdmittedCount < previous.load.AdmittedCount:
+		formerBps = previous.load.ViewerBps
+	case previous != nil && previous.load.AdmittedCount > 0: // It is the same process.
+		return
+	}
+	select {
+	case s.commands <- &directorypb.Command{FormerViewerBps: &formerBps}:
+	default:
 	}
 }
 
@@ -114,7 +121,7 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	now := time.Now()
 	s.refreshRoster(now)
 	if report.Complete {
-		current.announceFormerViewers(cmp.Or(s.sessions[report.Server], s.formerSessions[report.Server]), report.Load)
+		current.announceFormerViewers(cmp.Or(s.sessions[report.Server], s.formerSessions[report.Server]), report.Load, now.Sub(s.startedAt))
 		s.sessions[report.Server] = current
 	} else if s.sessions[report.Server] != current {
 		return false

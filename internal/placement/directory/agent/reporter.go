@@ -168,8 +168,8 @@ func (r *reporter) runSession(ctx context.Context, directory cluster.Member) err
 			r.executeCommand(command)
 			continue
 		}
-		if command.FormerViewerBps > 0 {
-			r.delivery.SetRestartReserveBps(command.FormerViewerBps)
+		if command.FormerViewerBps != nil {
+			r.delivery.SetRestartReserveBps(*command.FormerViewerBps)
 			continue
 		}
 		r.heartbeats.recordHeartbeat(command)

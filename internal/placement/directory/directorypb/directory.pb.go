@@ -460,8 +460,8 @@ type Command struct {
 	AdmissionHolds *AdmissionHolds `protobuf:"bytes,6,opt,name=admission_holds,json=admissionHolds,proto3" json:"admission_holds,omitempty"`
 	// On a heartbeat: the result of Policy.GetStandbyShares, by region.
 	StandbyShares map[string]float64 `protobuf:"bytes,20,rep,name=standby_shares,json=standbyShares,proto3" json:"standby_shares,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// If above 0, the command has no other field: the rate of the viewers in the last report of the server's previous process.
-	FormerViewerBps int64 `protobuf:"varint,21,opt,name=former_viewer_bps,json=formerViewerBps,proto3" json:"former_viewer_bps,omitempty"`
+	// If present, the command has no other field: the rate of the viewers of the server's previous process whose tokens may be valid.
+	FormerViewerBps *int64 `protobuf:"varint,21,opt,name=former_viewer_bps,json=formerViewerBps,proto3,oneof" json:"former_viewer_bps,omitempty"`
 	// On a heartbeat: the server's reports have stopped.
 	LacksReports bool `protobuf:"varint,22,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
 	// On a heartbeat: the summaries of all other regions, which are at least two, have stopped.
@@ -566,8 +566,8 @@ func (x *Command) GetStandbyShares() map[string]float64 {
 }
 
 func (x *Command) GetFormerViewerBps() int64 {
-	if x != nil {
-		return x.FormerViewerBps
+	if x != nil && x.FormerViewerBps != nil {
+		return *x.FormerViewerBps
 	}
 	return 0
 }
@@ -1632,7 +1632,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\a \x01(\tR\n" +
-	"renditions\"\x85\x05\n" +
+	"renditions\"\xa0\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12=\n" +
 	"\blocation\x18\x02 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
@@ -1642,14 +1642,15 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x12needs_predecessors\x18\b \x01(\bR\x11needsPredecessors\x12\x1a\n" +
 	"\bisolated\x18\x05 \x01(\bR\bisolated\x12J\n" +
 	"\x0fadmission_holds\x18\x06 \x01(\v2!.bitlark.directory.AdmissionHoldsR\x0eadmissionHolds\x12T\n" +
-	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12*\n" +
-	"\x11former_viewer_bps\x18\x15 \x01(\x03R\x0fformerViewerBps\x12#\n" +
+	"\x0estandby_shares\x18\x14 \x03(\v2-.bitlark.directory.Command.StandbySharesEntryR\rstandbyShares\x12/\n" +
+	"\x11former_viewer_bps\x18\x15 \x01(\x03H\x00R\x0fformerViewerBps\x88\x01\x01\x12#\n" +
 	"\rlacks_reports\x18\x16 \x01(\bR\flacksReports\x12'\n" +
 	"\x0flacks_summaries\x18\x17 \x01(\bR\x0elacksSummaries\x12!\n" +
 	"\fslow_servers\x18\x1e \x03(\tR\vslowServers\x1a@\n" +
 	"\x12StandbySharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x14\n" +
+	"\x12_former_viewer_bps\"l\n" +
 	"\rLocateRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12+\n" +
@@ -1826,6 +1827,7 @@ func file_internal_placement_directory_directorypb_directory_proto_init() {
 	if File_internal_placement_directory_directorypb_directory_proto != nil {
 		return
 	}
+	file_internal_placement_directory_directorypb_directory_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
