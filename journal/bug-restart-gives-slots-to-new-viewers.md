@@ -24,9 +24,11 @@ Slots expire after 10 s, although their tokens last 30 s, so the reserve is 0. W
 
 With an empty disk, a server learns its former viewers from a directory node. If those had restarted too, it reserved nothing. That was found by reading.
 
-A server that replaces its predecessor's registration with an empty disk now keeps its whole capacity for displaced viewers, for 30 s or until a directory node answers.
+A server that replaces its predecessor's registration with an empty disk now keeps its whole capacity for displaced viewers, until a directory node answers, or no resume has arrived for 10 s, and for 30 s at most.
 A directory node also answers "none", if the predecessor's last report had no viewer, or if it has itself run for 30 s without one.
 
-**Cost.** After such a double fault, that server admits no new viewer for 30 s, even if it had none. **Limit.** If etcd has lost the predecessor's registration too, the server looks like a new one.
+**Cost.** After such a double fault, that server admits no new viewer for 10 s or more, even if it had none. **Limits.** It does not wait for viewers that are silent for longer. If etcd has lost the predecessor's registration too, the server looks like a new one.
+
+**Failed:** always 30 s. After a restore with only empty disks, the whole cluster refused ffmpeg's join, which `TestRestoreNeverReusesANumber` showed.
 
 **Tests.** `TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers`, `TestDirectoryNodeDeniesFormerViewersOnlyWithEvidence`, and on real processes `TestServerWithAnEmptyDiskAdmitsNewViewersOnlyIfADirectoryNodeRemembersIt`.

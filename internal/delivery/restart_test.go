@@ -74,12 +74,18 @@ func TestServerWithAnEmptyDiskTakesItsReserveFromTheFirstDirectoryNode(t *testin
 // No directory node has a report of its previous process.
 func TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
-		f.joinViewers("a", 88)
+		links := f.joinViewers("a", 88)
 		f.servers["b"].AssumeFullRestartReserve()
 		f.saveAfter(timeouts.FreshnessBound)
 		f.expectNoJoin(t, "b")
-		f.saveAfter(token.Lifetime)
-		f.joinViewers("b", 88)
+		if actual := f.servers["b"].GetRestartReserveBps(); actual != 0 {
+			t.Errorf("GetRestartReserveBps() = %d, expected 0, because an assumption must not be stored", actual)
+		}
+		f.expectStatus(replaceServer(links[0], "b"), http.StatusOK)
+		f.saveAfter(timeouts.FreshnessBound)
+		f.expectNoJoin(t, "b")
+		f.saveAfter(timeouts.FreshnessBound)
+		f.joinViewers("b", 80)
 	})
 }
 

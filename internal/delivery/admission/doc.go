@@ -21,7 +21,8 @@
 //   - Their server has been silent for 0.7 s: For 3 s, an equal share of their rate on each other server of the
 //     region.
 //   - This server had them before its restart: Their rate, until they return or for 30 s. It comes from
-//     restart-reserve.json, or with an empty disk from a directory node. If none knows it, it is the whole capacity.
+//     restart-reserve.json, or with an empty disk from a directory node. If none knows it, it is the whole capacity,
+//     until no resume has arrived for 10 s.
 //   - Their slots have expired here, but not their tokens: Their rate for those 20 s, unless it is at most 4% of the
 //     link.
 //   - Several have just been admitted: Three times their rate, which decays in 1.5 s. Recent new viewers may still

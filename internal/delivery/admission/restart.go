@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
+	"bitlark.example/bitlark/internal/timeouts"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // journal/bug-restart-gives-slots-to-new-viewers.md explains the rules in this file.
 const (
 	// restartReserveDuration is the time for which a restarted node accepts the tokens of its previous run.
 	restartReserveDuration = token.Lifetime
+	// assumedReserveIdleTime without a resume ends an assumed reserve. A viewer that is idle for that long is no longer admitted.
+	assumedReserveIdleTime = timeouts.SlotLease
 	// restartStepPercent of the capacity is the resolution of GetRestartReserveBps, so that its value seldom changes.
 	restartStepPercent = 5
 )
@@ -42,7 +46,11 @@ func (b *Budget) AssumeFullRestartReserve() {
 // GetRestartReserveBps returns the rate of the viewers that would return after a restart, rounded up.
 func (b *Budget) GetRestartReserveBps() int64 {
 	stepBps := max(b.computeShare(restartStepPercent), 1)
-	return (b.load.ViewerBps + b.getUncoveredAbsentBps() + b.restart.remainingBps + stepBps - 1) / stepBps * stepBps
+	reserveBps := b.load.ViewerBps + b.getUncoveredAbsentBps()
+	if !b.restart.isAssumed { // The next run would take it for a fact.
+		reserveBps += b.restart.remainingBps
+	}
+	return (reserveBps + stepBps - 1) / stepBps * stepBps
 }
 
 // RecordCompletedResume subtracts the bitrateBps of a displaced viewer that has been served from the restart reserve.
@@ -56,7 +64,8 @@ func (b *Budget) UpdateRestartReserve(now time.Time, isRecovering bool) {
 	if isRecovering || r.startedAt.IsZero() {
 		r.startedAt = now
 	}
-	if now.Sub(r.startedAt) >= restartReserveDuration {
+	isIdle := now.Sub(timing.GetLater(r.startedAt, b.displaced.askedAt)) >= assumedReserveIdleTime
+	if now.Sub(r.startedAt) >= restartReserveDuration || r.isAssumed && isIdle {
 		r.remainingBps = 0
 	}
 }
