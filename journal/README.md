@@ -207,6 +207,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-backlog-newest-late](bug-backlog-newest-late.md): The newest segment of a backlog was late (partly open)
 - [bug-batch-exceeds-request-size](bug-batch-exceeds-request-size.md): Large stream records could fail a whole batch of etcd writes
 - [bug-bitrate-limit-logged-as-outage](bug-bitrate-limit-logged-as-outage.md): An encoder above the bitrate limit was logged as an outage of the cluster
+- [bug-body-begun-on-an-old-proof](bug-body-begun-on-an-old-proof.md): A body was begun without the time to end it
 - [bug-both-copies-on-one-host](bug-both-copies-on-one-host.md): Both copies stayed on one host
 - [bug-broadcast-stops-without-etcd](bug-broadcast-stops-without-etcd.md): A running broadcast stopped without etcd
 - [bug-canceled-raid-followed](bug-canceled-raid-followed.md): A takedown started its raid, and the Go viewer followed canceled raids
@@ -290,6 +291,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-hedge-delay-exceeds-request](bug-hedge-delay-exceeds-request.md): A publisher never left a silent owner after a late refusal
 - [bug-held-files-lost-within-the-hold-time](bug-held-files-lost-within-the-hold-time.md): Held ffmpeg files were lost within the 2 minutes of an etcd outage
 - [bug-held-files-overtaken-at-another-server](bug-held-files-overtaken-at-another-server.md): Files at another server overtook the held files of a run
+- [bug-higher-rendition-than-requested](bug-higher-rendition-than-requested.md): A viewer got a higher rendition than it had asked for
 - [bug-hls-hides-loss-of-one-rendition](bug-hls-hides-loss-of-one-rendition.md): HLS had no marker for the loss of one rendition
 - [bug-hls-playlist-continuity](bug-hls-playlist-continuity.md): HLS playlists skipped saved segments, moved back or shrank
 - [bug-hls-redirect-cycles](bug-hls-redirect-cycles.md): HLS players were redirected in cycles
@@ -352,6 +354,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
 - [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
+- [bug-players-late-after-a-backlog](bug-players-late-after-a-backlog.md): HLS players of a full server stayed late after a stall
 - [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
 - [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
 - [bug-probe-replay-exhausts-memory](bug-probe-replay-exhausts-memory.md): 8 MB from one broadcaster crashed the ingress
