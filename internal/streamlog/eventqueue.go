@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"bitlark.example/bitlark/internal/notify"
 )
 
@@ -50,6 +52,8 @@ type eventQueue struct {
 	wakeup chan struct{}
 	// listingsPaidAt has the end of each stream's debt; see runListing. Only events use it.
 	listingsPaidAt map[string]time.Time
+	// waitingListings has the listings that have not begun; see shareListing.
+	waitingListings singleflight.Group
 
 	mu      sync.Mutex // Guards the fields below.
 	waiting [eventClassCount][]event

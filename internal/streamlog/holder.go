@@ -184,24 +184,26 @@ func (s *Service) cancelStart(stream, broadcastID string) {
 func (h localHolder) DescribeStream(
 	ctx context.Context, request *logpb.DescribeRequest, _ ...grpc.CallOption,
 ) (*logpb.DescribeResponse, error) {
-	response := &logpb.DescribeResponse{}
-	describe := func(node *ownership.Node, now time.Time) {
-		if request.Inspect {
-			node.InspectStream(now, request.Stream)
-		}
-		if request.UnreachableEpoch != 0 {
-			node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
-		}
-		node.PinSegment(now, request.Stream, request.RefusedNumber)
-		response = node.DescribeStream(now, request.Stream, request.ListSegments, request.Rendition)
-		response.DiskFaults = node.ListDiskFaults(request.Stream)
+	describe := func() *logpb.DescribeResponse {
+		response := &logpb.DescribeResponse{}
+		h.service.useNode(func(node *ownership.Node, now time.Time) {
+			if request.Inspect {
+				node.InspectStream(now, request.Stream)
+			}
+			if request.UnreachableEpoch != 0 {
+				node.HandleUnreachableOwner(now, request.Stream, request.UnreachableEpoch, ownerAnswerTime)
+			}
+			node.PinSegment(now, request.Stream, request.RefusedNumber)
+			response = node.DescribeStream(now, request.Stream, request.ListSegments, request.Rendition)
+			response.DiskFaults = node.ListDiskFaults(request.Stream)
+		})
+		return response
 	}
-	if !request.ListSegments {
-		h.service.runWithNodeLock(describe)
-	} else if err := h.service.events.runListing(ctx, request.Stream, func() { h.service.useNode(describe) }); err != nil {
-		return nil, err
+	if request.ListSegments {
+		return h.service.events.shareListing(ctx, request.Stream, request.Rendition, describe)
 	}
-	compressRenditions(response.Segments)
+	var response *logpb.DescribeResponse
+	h.service.events.runEvent(classProgress, func() { response = describe() })
 	if request.SaveRecord && isNamedInRoute(response.Route, string(h.service.options.Self.ID)) && h.service.options.SaveRecord != nil {
 		if err := h.service.saveRecord(ctx, request.Stream, response.Route.Epoch); err != nil {
 			return nil, fmt.Errorf("store the record of stream %q: %w", request.Stream, err)

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -19,6 +22,30 @@ const (
 	// repeatedRenditions in a listing stands for the Renditions of the previous segment, which can have 1.5 kB.
 	repeatedRenditions = "="
 )
+
+// shareListing returns the compressed result of a call of list that has begun after this call. The requests that wait for
+// one rendition share it, so a raid onto many servers costs few scans. The caller owns the result.
+func (q *eventQueue) shareListing(
+	ctx context.Context, stream, selector string, list func() *logpb.DescribeResponse,
+) (*logpb.DescribeResponse, error) {
+	for key := string(cluster.FormatReplicaKey(stream, selector)); ctx.Err() == nil; { // Only the end of its first request fails a listing.
+		result, err, isShared := q.waitingListings.Do(key, func() (any, error) {
+			var response *logpb.DescribeResponse
+			err := q.runListing(ctx, stream, func() {
+				q.waitingListings.Forget(key)
+				response = list()
+			})
+			compressRenditions(response.GetSegments())
+			return response, err
+		})
+		if response := result.(*logpb.DescribeResponse); err == nil && isShared {
+			return proto.CloneOf(response), nil
+		} else if err == nil {
+			return response, nil
+		}
+	}
+	return nil, ctx.Err()
+}
 
 // runListing runs list as an event once the earlier listings of stream are paid for, or returns the error of ctx. The streams
 // that have a debt get equal shares of the time for listings, so a short listing does not wait for the long ones of others.

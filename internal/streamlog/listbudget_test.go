@@ -43,6 +43,31 @@ func TestLongListingsLeaveTimeToSavesAndOtherListings(t *testing.T) {
 	}
 }
 
+func TestWaitingRequestsShareAListingThatBeginsAfterThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startedAt := newEventQueue(), time.Now()
+		var requests sync.WaitGroup
+		for index := range 1000 {
+			time.Sleep(time.Millisecond)
+			requests.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), []time.Duration{describeTimeout, time.Microsecond}[index%2])
+				defer cancel()
+				calledAt := time.Since(startedAt)
+				response, err := queue.shareListing(ctx, "show", "", func() *logpb.DescribeResponse {
+					defer time.Sleep(20 * time.Millisecond)
+					return &logpb.DescribeResponse{MissingCount: int64(time.Since(startedAt))}
+				})
+				if listedAt := time.Duration(response.GetMissingCount()); index%2 == 0 && (err != nil || listedAt < calledAt) {
+					t.Errorf("request at %v has got the listing of %v and %v, expected a later one", calledAt, listedAt, err)
+				} else if err == nil {
+					response.MissingCount = 0
+				}
+			})
+		}
+		requests.Wait()
+	})
+}
+
 func TestHolderListsNothingForAnEndedRequest(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)
