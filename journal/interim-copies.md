@@ -33,6 +33,8 @@ The scrub took a tenth of the time, so it was late for any log that takes over 6
 In virtual time, damage in the last entry is found within 60 s for logs of 10 s and 34 s, and of 10 s beside commits for half of the time. With a tenth, the first took about 125 s.
 
 **Cost.** Up to ten times the reads and checksums on a server whose log takes over 2.5 s to read. A commit waits for at most one read. No real disk was measured.
-A disk that always commits still gives the scrub a tenth, even if it could read in parallel.
+
+A disk that always committed still gave the scrub a tenth, even if it could read in parallel, as a model's review of this journal noted. The scrub now yields only while commits take over 25 ms.
+In virtual time, beside continuous commits of 10 ms, damage in a log of 10 s is found within 60 s (`TestScrubFindsDamageInTimeBesideFastCommits`). By reasoning, the scrub can raise a commit to that time and one read. No real disk was measured.
 
 **Changed test.** The test of the tenth now runs beside continuous commits, because on an idle disk it demanded the bug.

@@ -37,6 +37,9 @@ The model of two histories has 5,906 states without a reused number, and finds o
 the earlier code fails seed 1, and this passes 3,000. Its premise is that no rendition has had a gap. `TestColdStartSchedules` adds cold starts to all other faults.
 `TestPausedOwnerFinishesItsSegmentAfterARestartOfEtcd` uses processes.
 
+**Measured** with three members of etcd 3.7.4, four servers and eight streams of parts, one run each. The leader and one server were killed together, and all streams had 12 of 12 segments.
+Four jumped, and their slowest part took 0.4 to 1.4 s. Before, none jumped, and three had a slowest part of 0.7 to 1.1 s. Without the leader's crash, none jumped.
+
 **Changed tests.** `TestCrashOfAHolderWithAnEtcdMemberCausesNoJump` required no jump between segments over an old connection. That is exactly what a holder sees beside a member in a minority, where it reused a number.
 `TestHolderFinishesItsOpenSegmentAndThenJumpsAfterAColdStart` replaces it and `TestPausedHolderKeepsItsOpenSegmentAcrossAColdStart`.
 

@@ -37,7 +37,7 @@ The safe answer: every save is accepted, the missing copies are reported, and th
 ## Limit: silent damage
 
 A disk reports silent damage only when the byte is read. If a log has L bytes and the disk reads D a second, then in any 60 s some byte stays unread once L > 60 D, and the damage may be there.
-A log is 315 s of writes, so a disk that carries its writes less than five times over is such a disk. No order of reads avoids that. The scrub's tenth of the disk time is a choice, which protects saves, and puts the threshold at L > 6 D.
+A log is 315 s of writes, so a disk that carries its writes less than five times over is such a disk. No order of reads avoids that. The scrub's tenth of the disk time is a choice, which protects saves, and puts the threshold at L > 6 D. It [now applies only](interim-copies.md#the-scrub) while commits are slow.
 
 What an order can do: when a partner fails or is replaced, its streams are read next, while a replaced partner may still supply them.
 The safe answer is 503, never wrong bytes: `TestLossOfAPartnerVerifiesTheOnlyCopyAtOnce`. `bitlark_segmentlog_scrub_seconds` shows the exposure.

@@ -61,11 +61,11 @@ func (l *Log) AppendEntries(entries ...Entry) error {
 	if l.closed {
 		return ErrClosed
 	}
-	l.committing, l.nextBatch = true, nil
+	l.committing, l.nextBatch, l.commitStartedAt = true, nil, time.Now()
 	l.mu.Unlock()
 	err := l.commitBatch(joined)
 	l.mu.Lock()
-	l.committing = false
+	l.committing, l.lastCommitTime = false, time.Since(l.commitStartedAt)
 	joined.done = true
 	joined.err = err
 	l.commitEnded.Broadcast()

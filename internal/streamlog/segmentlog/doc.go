@@ -34,7 +34,8 @@
 // # Scrub
 //
 // The scrub reads files from the disk, except the one that still gets appends. It has one read in flight, and spreads
-// a pass over 25 s. It yields to commits, but gets at least a tenth of the time. When a stream's other holder fails or
+// a pass over 25 s. It yields to commits that take over 25 ms, but gets at least a tenth of the time.
+// When a stream's other holder fails or
 // is replaced, its entries are read next.
 //
 // # Format 1

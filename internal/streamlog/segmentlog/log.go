@@ -56,6 +56,9 @@ type Log struct {
 	committing  bool
 	damageCount int
 	closed      bool
+	// commitStartedAt is the start of the newest commit, and lastCommitTime the duration of the newest one that has ended.
+	commitStartedAt time.Time
+	lastCommitTime  time.Duration
 	// urgentStreams has the arguments of PrioritizeScrub that the scrub has not begun.
 	urgentStreams map[string]bool
 }

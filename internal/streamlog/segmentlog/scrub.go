@@ -18,6 +18,8 @@ const (
 	// After reads of scrubBatchTime, a scrub pauses for at most scrubPauseFactor times as long as they took; see pauseScrub.
 	scrubBatchTime   = 5 * time.Millisecond
 	scrubPauseFactor = 9
+	// A scrub yields to commits that take over slowCommitTime. Faster ones show that the disk has capacity for both.
+	slowCommitTime = 25 * time.Millisecond
 )
 
 // ScrubEntries reads every entry once in each scrubInterval, or less often if commits leave the disk too little time, until ctx ends.
@@ -110,8 +112,8 @@ func (l *Log) scrubRecords(ctx context.Context, records []*record, preemptions <
 	}
 }
 
-// pauseScrub returns once the next read is due at dueAt and no commit needs the disk, or else at deadline. A pass
-// therefore ends within scrubInterval if the disk's idle time allows, and takes a tenth of the time of a busy disk.
+// pauseScrub returns once the next read is due at dueAt and no slow commit needs the disk, or else at deadline. A pass
+// therefore ends within scrubInterval if the disk's capacity allows, and takes a tenth of the time of a busy disk.
 func (l *Log) pauseScrub(ctx context.Context, dueAt, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -123,9 +125,14 @@ func (l *Log) pauseScrub(ctx context.Context, dueAt, deadline time.Time) {
 		defer l.mu.Unlock()
 		l.commitEnded.Broadcast()
 	})()
-	for (l.committing || l.nextBatch != nil) && ctx.Err() == nil {
+	for (l.committing || l.nextBatch != nil) && l.areCommitsSlow() && ctx.Err() == nil {
 		l.commitEnded.Wait()
 	}
+}
+
+// areCommitsSlow judges the last commit and the current one. It requires mu.
+func (l *Log) areCommitsSlow() bool {
+	return l.lastCommitTime > slowCommitTime || (l.committing && time.Since(l.commitStartedAt) > slowCommitTime)
 }
 
 func (l *Log) listRecordsByPosition() []*record {

@@ -22,7 +22,14 @@ func scrubDamagedLog(t *testing.T, entryCount uint64, duration time.Duration) (r
 
 // scrubBesideCommits is scrubDamagedLog on a disk that commits for commitShare of each second.
 func scrubBesideCommits(t *testing.T, entryCount uint64, duration time.Duration, commitShare float64) (readCount int, isDamageReported bool) {
-	commitTime := time.Duration(commitShare * float64(time.Second))
+	return scrubBesidePeriodicCommits(t, entryCount, duration, commitShare, time.Second)
+}
+
+// scrubBesidePeriodicCommits is scrubBesideCommits with period instead of a second.
+func scrubBesidePeriodicCommits(
+	t *testing.T, entryCount uint64, duration time.Duration, commitShare float64, period time.Duration,
+) (readCount int, isDamageReported bool) {
+	commitTime := time.Duration(commitShare * float64(period))
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.New()
 		log := openMemoryLog(t, disk)
@@ -45,7 +52,7 @@ func scrubBesideCommits(t *testing.T, entryCount uint64, duration time.Duration,
 		defer writers.Wait()
 		for writer := range uint64(2 * commitShare) { // Two writers leave no instant without a commit.
 			writers.Go(func() {
-				for ok := true; ok; ok = timing.SleepFor(ctx, time.Second-commitTime) {
+				for ok := true; ok; ok = timing.SleepFor(ctx, period-commitTime) {
 					appendEntries(t, log, makeEntry(entryCount+writer, 100))
 				}
 			})
@@ -107,6 +114,13 @@ func TestScrubFindsDamageInTimeIfTheDiskCanReadTheLog(t *testing.T) {
 		if _, isDamageReported := scrubBesideCommits(t, test.entryCount, time.Minute, test.commitShare); !isDamageReported {
 			t.Errorf("%+v: the damage was not reported within a minute", test)
 		}
+	}
+}
+
+// The disk always commits, but reads in parallel, so each commit takes 10 ms.
+func TestScrubFindsDamageInTimeBesideFastCommits(t *testing.T) {
+	if _, isDamageReported := scrubBesidePeriodicCommits(t, 100, time.Minute, 1, 10*time.Millisecond); !isDamageReported {
+		t.Error("the damage was not reported within a minute")
 	}
 }
 
