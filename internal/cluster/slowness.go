@@ -3,6 +3,8 @@ package cluster
 import (
 	"slices"
 	"time"
+
+	"bitlark.example/bitlark/internal/timing"
 )
 
 // Slowness is the state of a server that runs, but repeatedly stalls or leaves its input waiting. Such a server still answers
@@ -27,6 +29,7 @@ const (
 	// maxLostTimePerStall makes at least three stalls necessary for that, however long they are.
 	maxLostTimePerStall = maxLostTime / 2
 	// A stall of minLongStall can exceed the silence timeout of viewers, so a second one within longStallInterval suffices.
+	// The server then stays slow for that interval, or it would fill up again before each further stall.
 	minLongStall      = 900 * time.Millisecond
 	longStallInterval = time.Minute
 	// lostTimeDecayRatio is the elapsed time that lowers the lost time by one unit of time.
@@ -34,18 +37,19 @@ const (
 	// An interval is lost if it is longer than maxSampleInterval, or ends with a queue of over maxQueueDelay.
 	maxSampleInterval = 300 * time.Millisecond
 	maxQueueDelay     = 100 * time.Millisecond
-	// Slowness is lasting if the last loss is at least lastingInterval after the first, and less than lastingInterval old.
-	lastingInterval = 5 * time.Second
+	// Once a server has been slow for lastingInterval, each loss makes its slowness lasting for as long, or after a
+	// long stall, which less load would not prevent, for lastingTimeOfLongStall.
+	lastingInterval        = 5 * time.Second
+	lastingTimeOfLongStall = 15 * time.Second
 	// minServersPerSlowServer is the limit of AreSlowServersFew.
 	minServersPerSlowServer = 3
 )
 
 // SlownessDetector derives a Slowness from the samples of one queue. It is not safe for concurrent use.
 type SlownessDetector struct {
-	lostTime               time.Duration // A decaying sum.
-	sampledAt, longStallAt time.Time
-	// firstLossAt and lastLossAt bound the latest series of losses that make the server slow.
-	firstLossAt, lastLossAt time.Time
+	lostTime                           time.Duration // A decaying sum.
+	sampledAt, longStallAt             time.Time
+	slowSince, slowUntil, lastingUntil time.Time
 }
 
 // NewSlownessDetector returns a detector that expects a sample at least every 100 ms from now on.
@@ -58,27 +62,37 @@ func (d *SlownessDetector) RecordSample(now time.Time, queueDelay time.Duration)
 	if elapsed <= maxSampleInterval && queueDelay <= maxQueueDelay {
 		return
 	}
-	isRepeatedLongStall := false
-	if elapsed >= minLongStall {
-		isRepeatedLongStall, d.longStallAt = now.Sub(d.longStallAt) < longStallInterval, now
+	d.lostTime = min(d.lostTime+min(elapsed, maxLostTimePerStall), maxLostTime+maxLostTimePerStall)
+	if d.lostTime > maxLostTime {
+		d.extendSlowness(now, SlownessLifetime, lastingInterval)
 	}
-	if d.lostTime += min(elapsed, maxLostTimePerStall); d.lostTime > maxLostTime || isRepeatedLongStall {
-		if d.GetSlowness(now) == SlownessNone {
-			d.firstLossAt = now
+	if elapsed >= minLongStall {
+		if now.Sub(d.longStallAt) < longStallInterval {
+			d.extendSlowness(now, longStallInterval, lastingTimeOfLongStall)
 		}
-		d.lostTime, d.lastLossAt = min(d.lostTime, maxLostTime+maxLostTimePerStall), now
+		d.longStallAt = now
+	}
+}
+
+func (d *SlownessDetector) extendSlowness(now time.Time, lifetime, lastingTime time.Duration) {
+	if d.GetSlowness(now) == SlownessNone {
+		d.slowSince = now
+	}
+	d.slowUntil = timing.GetLater(d.slowUntil, now.Add(lifetime))
+	if now.Sub(d.slowSince) >= lastingInterval {
+		d.lastingUntil = timing.GetLater(d.lastingUntil, now.Add(lastingTime))
 	}
 }
 
 // GetSlowness returns the level at now.
 func (d *SlownessDetector) GetSlowness(now time.Time) Slowness {
-	switch age := now.Sub(d.lastLossAt); {
-	case d.lastLossAt.IsZero() || age >= SlownessLifetime:
-		return SlownessNone
-	case age < lastingInterval && d.lastLossAt.Sub(d.firstLossAt) >= lastingInterval:
+	switch {
+	case now.Before(d.lastingUntil):
 		return SlownessLasting
+	case now.Before(d.slowUntil):
+		return SlownessRecent
 	}
-	return SlownessRecent
+	return SlownessNone
 }
 
 // AreSlowServersFew reports whether slowCount of serverCount servers are one of several, or at most a third. Otherwise the

@@ -19,8 +19,11 @@ func TestSlownessNeedsRepeatedLossesOfTime(t *testing.T) {
 		{stallCount: 9, stall: 600 * time.Millisecond, gap: 9 * time.Second, expected: SlownessNone},
 		{stallCount: 6, stall: 600 * time.Millisecond, gap: 400 * time.Millisecond, expected: SlownessRecent},
 		{stallCount: 12, stall: 600 * time.Millisecond, gap: 400 * time.Millisecond, expected: SlownessLasting},
-		{stallCount: 12, stall: time.Second, idleTime: lastingInterval, expected: SlownessRecent},
-		{stallCount: 12, stall: time.Second, idleTime: SlownessLifetime, expected: SlownessNone},
+		{stallCount: 20, stall: 600 * time.Millisecond, idleTime: lastingInterval, expected: SlownessRecent},
+		{stallCount: 20, stall: 600 * time.Millisecond, idleTime: SlownessLifetime, expected: SlownessNone},
+		{stallCount: 3, stall: time.Second, gap: 50 * time.Second, idleTime: 2 * lastingInterval, expected: SlownessLasting},
+		{stallCount: 3, stall: time.Second, gap: 50 * time.Second, idleTime: 50 * time.Second, expected: SlownessRecent},
+		{stallCount: 3, stall: time.Second, gap: 50 * time.Second, idleTime: longStallInterval, expected: SlownessNone},
 	} {
 		now := time.Unix(1e9, 0)
 		detector := NewSlownessDetector(now)

@@ -34,8 +34,8 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	// A partitioned server chooses its target without a lookup, so that is an entry server too.
 	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry &&
 		(!hasReplica || s.kind == placement.ViewerNew && (service.isInReserve() || service.isSlow())) {
-		if target := s.routeEntry(ctx); target.ID != "" {
-			return s.newRedirect(target, api.RedirectReasonPlacement)
+		if redirect := s.routeEntry(ctx); redirect != nil {
+			return redirect
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, s.getReplicaDeadline())
@@ -71,8 +71,8 @@ func (s *Session) newOfflineProblem() *api.Problem {
 }
 
 // routeEntry asks the directory whether this server, which has capacity, should serve
-// the viewer. It returns the zero Member unless the answer is another node.
-func (s *Session) routeEntry(ctx context.Context) cluster.Member {
+// the viewer. It returns nil unless the viewer should go to another node.
+func (s *Session) routeEntry(ctx context.Context) *Redirect {
 	request := s.newRouteRequest()
 	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.Policy.KeepsToken
 	if s.hasSlot {
@@ -80,6 +80,16 @@ func (s *Session) routeEntry(ctx context.Context) cluster.Member {
 	} else if s.isResume() && s.claims.Server != request.EntryServer {
 		request.ExcludedServer = s.claims.Server // The viewer may know of its failure before the directory.
 	}
-	target, _, _ := s.service.routeViewer(ctx, request, timeouts.PathAllowance)
-	return target
+	target, _, err := s.service.routeViewer(ctx, request, timeouts.PathAllowance)
+	if target.ID != "" {
+		return s.newRedirect(target, api.RedirectReasonPlacement)
+	}
+	// The answer waits in a queue that only this server has, and so would the proof or the copy for a new viewer.
+	isBehindQueue := errors.Is(err, context.DeadlineExceeded) && s.service.isSlow() && s.service.hasNetworkQueue()
+	if isBehindQueue && s.kind == placement.ViewerNew && s.Hops == 0 {
+		if standby := s.selectStandby(false); standby.ID != "" {
+			return s.newRedirect(standby, api.RedirectReasonStale)
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // setSlowServer gives server a the verdict of its directory nodes.
@@ -37,8 +38,12 @@ func TestOnlyServerBehindAQueueRedirectsJoinsAndDistantViewers(t *testing.T) {
 				time.Sleep(2 * minCongestionDelay)
 				result = f.sendRequest(http.MethodGet, result.next)
 			}
+			startedAt := time.Now()
 			if join := f.sendRequest(http.MethodGet, formatJoinURL("a")); result.Code != expected || join.Code != expected {
 				t.Errorf("while %s is slow, a viewer gets %d and a join %d, expected %d", slowID, result.Code, join.Code, expected)
+			}
+			if actual := time.Since(startedAt); slowID == "a" && actual > timeouts.PathAllowance {
+				t.Errorf("the redirect of a join took %v, expected at most the timeout of its lookup", actual)
 			}
 		})
 	}
