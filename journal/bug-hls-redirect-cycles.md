@@ -12,3 +12,10 @@ Afterwards the first case had no chain above 3 requests in three runs of about 9
 A native viewer that returns also makes the target drop its reservation. A player does not, because a browser may have cached the 301 and ask the target next.
 
 **Cost.** A drain repeats a canceled move, as for native viewers. The forward of a switch now renews the token, like any other forward.
+
+## Full and saturated servers
+
+A later suspicion of endless cycles there was refuted on real processes. 150 scripted clients, half of them HLS players, overfilled six servers for 30 s, once with three servers saturated by pauses.
+No chain of 4,532 had more than 6 redirects, and 77 visited a node twice. On the full cluster, 2,241 of 2,307 refusals needed no redirect.
+
+A client at the limit of its address does use all of its hops, often between two servers, because directory nodes do not know addresses.

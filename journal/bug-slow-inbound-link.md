@@ -27,4 +27,16 @@ Such a server still refused joins, viewers with a round trip of 100 ms or more, 
 The server cannot tell whose queue it is, but its directory nodes can, because they hear all servers. A queue of over 0.1 s now makes the server [slow](slow-servers.md) after 2.2 s.
 If few others are, heartbeats say so, and it treats every viewer as not behind the queue. It also leaves the entry list, and its replicas are drained. Until that verdict arrives, it refuses as before.
 
+A join whose lookup times out there goes to a standby at once.
+
+Measured on real processes in network namespaces, once each: one of six servers had 18 viewers of six streams of 1 Mbit/s, and all its incoming packets were limited to 1.2 Mbit/s with a queue of 0.4 s. It got 40 joins in 20 s.
+
+| Version | Refused joins | Typical later join, s | Failed requests of viewers | Skipped segments |
+|---|---|---|---|---|
+| Before | 35 | Refused | 21 | 56 |
+| The verdict | 1 | 1.7 to 2.9 | 0 | 36 |
+| **And no wait for a proof after a failed lookup** | 2 | 1.4 to 1.6 | 0 | 36 |
+
+The refusals were in the first 3 s. Viewers still skip segments.
+
 **Tests.** `TestOnlyServerBehindAQueueLearnsThatAndGetsNoRequests` and `TestOnlyServerBehindAQueueRedirectsJoinsAndDistantViewers`.

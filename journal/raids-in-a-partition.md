@@ -56,6 +56,7 @@ The first run was invalid, because its warm-up was too short for an eighth of th
 - A pause costs 200 ms for each silent entry. Its p99.9 is the joins whose response had begun, which wait for the silence timeout.
 - A region that still receives hears the others' summaries, so it is not recognized. Summaries could say which regions their sender lacks. That was not built: the failure of one directory node would cause
   the same statement, and real TCP stops in both directions once its acknowledgements are lost, which the emulator does not model.
+  Real processes confirm that: with nftables dropping only a region's outgoing packets, a server recognized the partition after 1.7 s, against 1.1 s for both directions. None of 24 joins was refused, and no viewer skipped a segment.
 
 **A takeover that waits for etcd** stops the joins at every server. With the owner paused and etcd paused for 4 s, proofs returned after 5.2 s, so the first joins that needed one had to wait about 3 s.
 The p99 was 4,752, and its tail again the hint of 1 to 4 s. That hint spreads viewers that lack capacity, and is now 1 s for `stale-replica` unless the server is saturated. The p99 is then 3,667.
@@ -67,6 +68,7 @@ The p99 was 4,752, and its tail again the hint of 1 to 4 s. That hint spreads vi
 - A partition of 2.5 to 4.5 s now moves all viewers that wait then. Save to viewer p99 rises from 0.75 to 0.91 s in that simulation.
 - A cut-off region's viewers reconnect within 0.5 s, as a killed one's do, instead of within 1.75 s.
 - A server that survives all of its peers and directory nodes takes itself for cut off. It redirects to dead servers until their leases expire in its roster, where it refused before. The Go viewer returns with `hops=3`.
+  Real processes repeat that. It is unavoidable: silence, and the refusals of a firewall, look the same in a partition, where the redirect saves the viewer. The survivor has no proof, so it could serve nobody either.
 - A join that starts a replica at the server in the first 1.3 s of the cut still waits 1.5 s for it.
 
 ## The partition workloads, uncut

@@ -13,8 +13,8 @@ The detector that ranked new backups has moved to `cluster.Slowness`, and its re
 
 | Level | Begins | Ends | Effect |
 |---|---|---|---|
-| Recent | After 2 s of lost time, or the second stall of 0.9 s in a minute | 30 s after the last loss | The last choice for new work |
-| Lasting | With a loss at least 5 s later | 5 s after the last loss | Replicas are drained, and partners replace the server |
+| Recent | After 2 s of lost time, or the second stall of 0.9 s in a minute | 30 s after the last loss, or a minute after such a stall | The last choice for new work |
+| Lasting | With a loss at least 5 s later | 5 s after the last loss, or 15 s after such a stall | Replicas are drained, and partners replace the server |
 
 Packages `placement` and `ownership` list the rules. These prevent a feedback loop:
 
@@ -35,12 +35,24 @@ Packages `placement` and `ownership` list the rules. These prevent a feedback lo
 ## Measurements
 
 The lab ran 12 servers in 2 regions with 96 streams and 1,500 viewers for 75 s, on 4 cores of a shared machine. A script paused one server of each region repeatedly, so no violation is excused.
-Each cell compares one valid run before the change with one after it.
+Each cell compares one run before the change with one after it, with the same pauses. The first three rows show intermediate versions.
 
-| Pauses; gaps, s | Dropped viewers | Viewers' timeouts | Join p99, ms | Save to viewer p99, ms | Upload p99, ms |
+| Version; pauses and gaps, s | Dropped viewers | Delayed saves | Join p99, ms | Save to viewer p99, ms | Upload p99, ms |
 |---|---|---|---|---|---|
-| 0.4 to 2.4; 0.5 to 2.5, **without** the rule for a second long stall | 172 → 207 | 426 → 282 | 559 → 476 | 1,006 → 1,014 | 1,178 → 1,290 |
-| 0.4 to 1.5; 0.5 to 4 | 104 → 77 | 238 → 135 | 619 → 500 | 615 → 228 | 595 → 491 |
+| Without the rule for long stalls; 0.4 to 2.4 and 0.5 to 2.5 | 172 → 207 | 21 → 21 | 559 → 476 | 1,006 → 1,014 | 1,178 → 1,290 |
+| With it; 0.4 to 1.5 and 0.5 to 4, seed 2 | 104 → 77 | 0 → 1 | 619 → 500 | 615 → 228 | 595 → 491 |
+| The same pauses, seed 4 | 12 → 4 | 1 → 1 | 476 → 411 | 792 → 209 | 520 → 268 |
+| **Final,** seed 3 | 82 → 21 | 6 → 1 | 480 → 474 | 898 → 197 | 481 → 180 |
+| **All 12 servers** pause like that. Both runs **invalid,** because four shared the cores | 1,142 → 1,020 | 88 → 81 | 1,744 → 1,698 | 1,541 → 1,562 | 2,197 → 2,118 |
+| No pauses; one server has a third of its CPU time | 0 → 0 | 0 → 0 | 478 → 474 | 191 → 235 | 63 → 876 |
+
+With all servers pausing, planned moves went from 835 to 643, and no stream was rebalanced. In the last row, failovers happened to take all 19 streams within 5 s in the earlier build.
+They took 15 in the later one, and the other four needed 14 s more. Skipped segments went from 21 to 0. Both builds had about 120 excused violations.
+
+`scripts/packet-shortage.sh` at scale 0.001, once each and beside each other, had 1,677 → 2,058 violations, and deliveries recovered after 2 → 1 s. The later build had other changes too, and that difference was not traced.
+
+**Wrong guess:** that a slow server's view of its peers suffices to replace a slow partner. Its last peer is that partner, so all seemed slow, and three streams kept two slow holders for a minute.
+It now leaves itself out of that count (`TestTwoSlowHoldersAreReplacedInTurn`).
 
 ## Costs and limits
 

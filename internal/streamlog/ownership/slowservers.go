@@ -45,9 +45,8 @@ func (n *Node) recordSlowness(id cluster.NodeID, slowness cluster.Slowness) {
 	}
 }
 
-// listSlowServers returns the slow ones among this server and those with a recent report, in no order. It returns nil if they
-// are too many, because the others could not take their load.
-func (n *Node) listSlowServers() (slowIDs []cluster.NodeID) {
+// listSlowPeers returns the slow ones among the servers with a recent report, in no order.
+func (n *Node) listSlowPeers() (slowIDs []cluster.NodeID) {
 	reports := n.slowServers.reports
 	maps.DeleteFunc(reports, func(_ cluster.NodeID, report slownessReport) bool { return !n.now.Before(report.expiresAt) })
 	for id, report := range reports {
@@ -55,10 +54,17 @@ func (n *Node) listSlowServers() (slowIDs []cluster.NodeID) {
 			slowIDs = append(slowIDs, id)
 		}
 	}
+	return slowIDs
+}
+
+// listSlowServers adds this server to listSlowPeers if it is slow. It returns nil if they are too many, because the others
+// could not take their load.
+func (n *Node) listSlowServers() []cluster.NodeID {
+	slowIDs := n.listSlowPeers()
 	if n.isSlow() {
 		slowIDs = append(slowIDs, n.self.ID)
 	}
-	if !cluster.AreSlowServersFew(len(slowIDs), len(reports)+1) {
+	if !cluster.AreSlowServersFew(len(slowIDs), len(n.slowServers.reports)+1) {
 		return nil
 	}
 	return slowIDs
@@ -72,7 +78,9 @@ func (n *Node) planSlowReplacement() {
 		return
 	}
 	state.nextReplacementAt = n.now.Add(pingInterval)
-	if len(n.listSlowServers()) == 0 || n.lacksCPU() || !n.canHold() || n.hasReadFault() || !n.hasLease() {
+	// This server does not count as slow, because a slow one's last peer is a slow partner. The candidates' answers add reports.
+	if slowCount := len(n.listSlowPeers()); slowCount == 0 || !cluster.AreSlowServersFew(slowCount, len(state.reports)+1) ||
+		n.lacksCPU() || !n.canHold() || n.hasReadFault() || !n.hasLease() {
 		return
 	}
 	var streams []*stream

@@ -134,6 +134,17 @@ func TestServerThatStallsRepeatedlyLosesItsStreams(t *testing.T) {
 	}
 }
 
+func TestTwoSlowHoldersAreReplacedInTurn(t *testing.T) {
+	sim := newSimulation(1, 3, 9)
+	sim.startBroadcaster(0, false)
+	sim.runFor(20 * time.Second) // The reports of the voters expire.
+	slow := sim.listHolders()
+	sim.stallServers(time.Minute, slow...)
+	if actual := sim.listHolders(); slices.Contains(actual, slow[0]) || slices.Contains(actual, slow[1]) || sim.hasReportedViolation() {
+		t.Errorf("holders = %s and %s with the violation %v, expected two prompt ones", sim.record.Owner.ID, sim.record.Backup.ID, sim.violation)
+	}
+}
+
 func TestSlowHolderStaysUnlessItsSlownessLastsAndAPromptServerCanReplaceIt(t *testing.T) {
 	for name, injectFault := range map[string]func(*simulation){
 		"one series of stalls":  func(sim *simulation) { sim.stallServers(6*time.Second, sim.listHolders()[0]); sim.runFor(time.Minute) },
