@@ -5,6 +5,7 @@ import (
 	"bitlark.example/bitlark/internal/host/cpu"
 )
 
-func sampleCPU() admission.CPUSample {
-	return admission.CPUSample{UsedTime: cpu.ReadUsedTime(), ProcessorCount: cpu.GetProcessorLimit()}
+// sampleCPU ignores the other processes on the cores, because their load can grow with each refusal (journal/cpu-capacity.md).
+func (s *server) sampleCPU() admission.CPUSample {
+	return admission.CPUSample{UsedTime: cpu.ReadUsedTime(), ProcessorCount: s.cpuCapacity.GetUsage().MaxCores}
 }

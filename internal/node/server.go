@@ -14,6 +14,7 @@ import (
 	"bitlark.example/bitlark/internal/delivery"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/delivery/raid"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/hlsupload"
 	"bitlark.example/bitlark/internal/ingest/native"
@@ -49,6 +50,7 @@ type server struct {
 	process  *ServerProcess
 	storage  storageMonitor
 
+	cpuCapacity     *cpu.CapacityMeter
 	leases          *access.Leases
 	takedowns       *takedownTable
 	heldStreamsFile *heldStreamsFile
@@ -76,7 +78,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	defer log.Close()
-	s := &server{member: m, process: p, drain: newDrainState()}
+	s := &server{member: m, process: p, drain: newDrainState(), cpuCapacity: cpu.NewCapacityMeter(m.cpuMonitor)}
 	handler, err := s.assembleServices(settings, log)
 	if err != nil {
 		return err
@@ -134,6 +136,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
+		GetCPUUsage:    s.cpuCapacity.GetUsage,
 		StoppedBootIDs: s.recordBoot(settings.DataDir),
 		HeldStreams:    heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
 		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
@@ -155,7 +158,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsSaturated:          s.cpuMonitor.IsSaturated,
 		IsCongested:          s.cpuMonitor.IsCongested,
 		GetSlowServers:       directoryAgent.GetSlowServers,
-		SampleCPU:            sampleCPU,
+		SampleCPU:            s.sampleCPU,
 		IsRecovering:         func() bool { return s.isRecovering() }, // followTakedowns replaces s.isRecovering.
 		Serving:              s.serving,
 		MayContinueResponse:  guard.MayContinueResponse,
@@ -190,7 +193,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	})
 	hlsUpload.RegisterRoutes(mux)
 	s.waitForDetachedFiles = hlsUpload.WaitForFiles
-	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors,
+	s.addServices(s.playback.Run, hlsUpload.Run, hub.Run, s.ingest.Run, s.delivery.Run, s.runDrain, s.cpuQueue.ScaleProcessors, s.cpuCapacity.Run,
 		func(ctx context.Context) error {
 			return directoryAgent.Run(ctx, raid.PlannedHub{Hub: hub, Raids: raids}, s.delivery)
 		},

@@ -26,6 +26,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/native"
 	"bitlark.example/bitlark/internal/metadata"
@@ -272,8 +273,9 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, policies: new(accesstest.Policies), mux: accesstest.NewMux()}
 	options := Options{
 		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		Leases: access.NewLeases(server.policies),
-		Self:   self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
+		GetCPUUsage: func() cpu.Usage { return cpu.Usage{AvailableCores: 1} },
+		Leases:      access.NewLeases(server.policies),
+		Self:        self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:           c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),
 		GetClientAddress: func(request *http.Request) netip.Addr { return netip.MustParseAddrPort(request.RemoteAddr).Addr() },
 		UploadBudget:     requestbody.NewBudget(testMaxSegmentBytes),

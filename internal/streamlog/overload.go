@@ -2,11 +2,14 @@ package streamlog
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
@@ -16,8 +19,14 @@ const (
 	// about utilizationPeriod. A broadcast that has started stays, so starts end before the saves become late.
 	maxUtilization    = 0.85
 	utilizationPeriod = 2 * time.Second
-	// Until maxStartRetryDelay after an overload, cautiousStartRate broadcasts start each second. The utilization then
+	// maxCPUShare is the same limit for the process. The rest is for failovers, and for the catch-up after a stall.
+	maxCPUShare = 0.8
+	// startCPUTime is the one-time cost of a new stream at each holder. It does not count, or a fleet's start would slow itself.
+	startCPUTime = 1500 * time.Microsecond
+	// Until maxStartRetryDelay after an overload, starts would need startFillTime to use the spare capacity. The utilization then
 	// follows the load, whereas all waiting publishers at once would exceed the capacity for as long as they broadcast.
+	startFillTime = 2 * utilizationPeriod
+	// cautiousStartRate broadcasts start each second instead if the streams are too few to show the cost of one.
 	cautiousStartRate = 10
 	// With fewer than minOverloadStreamCount streams, a lack of CPU time has another cause, which refused starts would not remove.
 	minOverloadStreamCount = 128
@@ -32,6 +41,11 @@ type overloadState struct {
 	// startCount is the number of starts that are accepted until the next tick, while they are limited.
 	startCount atomic.Int64
 
+	// startFraction is the part of a start that the ticks have not yet added to startCount.
+	startFraction float64
+	// growthRate is the mean rise of streamCount in a second, over about utilizationPeriod.
+	growthRate     float64
+	streamCount    int
 	utilization    float64
 	busyTime       time.Duration
 	observedAt     time.Time
@@ -39,26 +53,61 @@ type overloadState struct {
 	hasSkippedTick bool
 }
 
-// observeTick takes eventQueue.getBusyTime, and reports whether the node must run its timers. They visit every stream,
+// serverLoad is the state of the server at a tick.
+type serverLoad struct {
+	// busyTime is the result of eventQueue.getBusyTime.
+	busyTime time.Duration
+	// lacksCPU, isSaturated and usage are the results of ownership.Node.LacksCPU, Options.IsSaturated and Options.GetCPUUsage.
+	lacksCPU, isSaturated bool
+	usage                 cpu.Usage
+	streamCount           int
+}
+
+// observeTick reports whether the node must run its timers. They visit every stream,
 // so without CPU time the saves gain more from every other tick than the timers lose.
-func (o *overloadState) observeTick(now time.Time, busyTime time.Duration, lacksCPU bool, streamCount int) (runsTimers bool) {
+func (o *overloadState) observeTick(now time.Time, load serverLoad) (runsTimers bool) {
 	if elapsed := now.Sub(o.observedAt); elapsed > 0 {
 		weight := min(float64(elapsed)/float64(utilizationPeriod), 0.25) // One stall, however long, is no overload.
-		o.utilization += weight * (float64(busyTime-o.busyTime)/float64(elapsed) - o.utilization)
-		o.busyTime, o.observedAt = busyTime, now
+		o.utilization += weight * (float64(load.busyTime-o.busyTime)/float64(elapsed) - o.utilization)
+		o.growthRate += weight * (float64(max(load.streamCount-o.streamCount, 0))/elapsed.Seconds() - o.growthRate)
+		o.busyTime, o.streamCount, o.observedAt = load.busyTime, load.streamCount, now
 	}
+	cpuShare := (load.usage.UsedCores - o.growthRate*startCPUTime.Seconds()) / load.usage.AvailableCores
+	isProcessFull := load.lacksCPU || load.isSaturated || cpuShare > maxCPUShare
 	switch {
-	case (lacksCPU && streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
+	case (isProcessFull && load.streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
 		o.overloadedAt = now
 		o.startCount.Store(0)
 		o.limitedSince.CompareAndSwap(nil, &now)
 	case now.Sub(o.overloadedAt) > maxStartRetryDelay:
 		o.limitedSince.Store(nil)
 	default:
-		o.startCount.Store(min(max(o.startCount.Load(), 0)+int64(cautiousStartRate*ownership.TickInterval/time.Second), cautiousStartRate))
+		rate := o.computeStartRate(cpuShare)
+		var addedCount float64
+		addedCount, o.startFraction = math.Modf(o.startFraction + rate*ownership.TickInterval.Seconds())
+		o.startCount.Store(min(max(o.startCount.Load(), 0)+int64(addedCount), int64(math.Ceil(rate))))
 	}
-	o.hasSkippedTick = lacksCPU && !o.hasSkippedTick
+	o.hasSkippedTick = load.lacksCPU && !o.hasSkippedTick
 	return !o.hasSkippedTick
+}
+
+// computeStartRate returns the starts per second after an overload. It attributes all of the load to the streams.
+func (o *overloadState) computeStartRate(cpuShare float64) float64 {
+	if o.streamCount < minOverloadStreamCount {
+		return cautiousStartRate
+	}
+	const holderCount, minUsedShare = 2, 0.1 // Each start elsewhere can make this server a backup.
+	usedShare := max(cpuShare/maxCPUShare, o.utilization/maxUtilization, minUsedShare)
+	spareStreamCount := float64(o.streamCount) * (1/usedShare - 1)
+	return spareStreamCount / holderCount / startFillTime.Seconds()
+}
+
+// getSlowness makes a server that limits starts the directory's last choice. An ffmpeg file would wait here, and not go elsewhere.
+func (o *overloadState) getSlowness() cluster.Slowness {
+	if o.limitedSince.Load() != nil {
+		return cluster.SlownessRecent
+	}
+	return cluster.SlownessNone
 }
 
 // checkStart returns the refusal of a stream without holders, or nil.

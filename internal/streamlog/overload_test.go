@@ -15,6 +15,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
@@ -231,7 +232,7 @@ func TestFullEventQueueRefusesStartsBeforeEventsAreLate(t *testing.T) {
 	} {
 		for range step.count {
 			now, busyTime = now.Add(step.duration), busyTime+step.busyTime
-			overload.observeTick(now, busyTime, false, 0)
+			overload.observeTick(now, serverLoad{busyTime: busyTime, usage: cpu.Usage{AvailableCores: 1}})
 		}
 		actual := 0
 		for actual < 1000 && overload.checkStart(testStream) == nil {

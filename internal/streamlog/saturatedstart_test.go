@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/host/cpu"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // queueDelay is that of a real server whose core has just become full. journal/limits-of-one-core.md has the run.
@@ -47,10 +49,56 @@ func TestSaturatedServerLimitsStartsBeforeSavesAreLate(t *testing.T) {
 		isSaturated.Store(true)
 		time.Sleep(utilizationPeriod)
 		acceptedCount := startBroadcasts("new-", offeredCount)
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if acceptedCount > cautiousStartRate {
-				t.Errorf("a saturated server accepts %d of %d simultaneous starts, expected at most %d", acceptedCount, offeredCount, cautiousStartRate)
-			}
-		})
+		if acceptedCount > cautiousStartRate {
+			t.Errorf("a saturated server accepts %d of %d simultaneous starts, expected at most %d", acceptedCount, offeredCount, cautiousStartRate)
+		}
+		if actual := server.GetSlowness(); actual != cluster.SlownessRecent {
+			t.Errorf("slowness = %v, expected %v, so that directory nodes prefer other servers", actual, cluster.SlownessRecent)
+		}
+		server.publishSegments(t, 1, 2)
 	})
+}
+
+// simulateStarts offers offeredCount starts at once, of which the metadata store completes 100 a second, if the CPU time allows.
+// Each stream needs streamShare of the CPU time. Each accepted start also makes the server a backup.
+func simulateStarts(offeredCount int, streamShare float64, isSaturated func(elapsed time.Duration) bool) (finalShare float64, lastStartAt time.Duration) {
+	const startsPerTick, windowLength = 10, int(utilizationPeriod / ownership.TickInterval)
+	var overload overloadState
+	var shares [windowLength]float64
+	startedCount, now := 0, time.Now()
+	for tick := range int(time.Minute / ownership.TickInterval) {
+		elapsed, load := time.Duration(tick)*ownership.TickInterval, serverLoad{streamCount: 2 * startedCount, usage: cpu.Usage{AvailableCores: 1}}
+		for _, share := range shares {
+			load.usage.UsedCores += min(share, 1) / float64(windowLength)
+		}
+		load.isSaturated = isSaturated(elapsed)
+		overload.observeTick(now.Add(elapsed), load)
+		countBefore := startedCount
+		affordableCount := int((1 - float64(startedCount)*streamShare) * float64(ownership.TickInterval) / float64(2*startCPUTime))
+		for startedCount < min(countBefore+min(startsPerTick, affordableCount), offeredCount) && overload.checkStart(testStream) == nil {
+			startedCount, lastStartAt = startedCount+1, elapsed
+		}
+		shares[tick%windowLength] = float64(startedCount)*streamShare + float64(2*(startedCount-countBefore))*float64(startCPUTime)/float64(ownership.TickInterval)
+	}
+	return float64(startedCount) * streamShare, lastStartAt
+}
+
+func TestStartsLeaveAReserveOfCPUTime(t *testing.T) {
+	for _, capacity := range []int{1000, 2000} {
+		actual, _ := simulateStarts(2*capacity, 1/float64(capacity), func(time.Duration) bool { return false })
+		if actual < maxCPUShare-0.05 || actual > maxCPUShare+0.12 {
+			t.Errorf("with a capacity of %d streams, the started ones use %.2f of the CPU time, expected about %v", capacity, actual, maxCPUShare)
+		}
+	}
+}
+
+func TestStartsOnCoresWithRoomAreNotSlowed(t *testing.T) {
+	const offeredCount, streamShare, expected = 1000, 1.0 / 1600, 10 * time.Second
+	if _, actual := simulateStarts(offeredCount, streamShare, func(time.Duration) bool { return false }); actual > expected {
+		t.Errorf("the last start is at %v, expected at most %v", actual, expected)
+	}
+	isSaturated := func(elapsed time.Duration) bool { return elapsed.Truncate(time.Second) == 3*time.Second }
+	if _, actual := simulateStarts(offeredCount, streamShare, isSaturated); actual > expected+time.Second {
+		t.Errorf("after a saturation of 1 s the last start is at %v, expected at most %v", actual, expected+time.Second)
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"bitlark.example/bitlark/internal/access"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest/health"
 	"bitlark.example/bitlark/internal/metadata"
@@ -85,6 +86,7 @@ type Options struct {
 	GetQueueDelay func() time.Duration
 	// IsSaturated reports whether this server lacks CPU time.
 	IsSaturated func() bool
+	GetCPUUsage func() cpu.Usage
 	Suspensions *suspension.Detector
 	// Takedowns are those that the previous process has applied, by stream, or nil.
 	Takedowns map[string]metadata.Takedown
@@ -268,8 +270,11 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) handleTick(node *ownership.Node, now time.Time) {
 	node.ObserveQueueDelay(now, max(s.options.GetQueueDelay(), s.events.getDelay(classRequest)))
-	s.slowness.Store(uint32(node.GetSlowness(now)))
-	if !s.overload.observeTick(now, s.events.getBusyTime(), node.LacksCPU(now), node.CountStreams()) {
+	s.slowness.Store(uint32(max(node.GetSlowness(now), s.overload.getSlowness())))
+	if !s.overload.observeTick(now, serverLoad{
+		busyTime: s.events.getBusyTime(), lacksCPU: node.LacksCPU(now), isSaturated: s.options.IsSaturated(),
+		usage: s.options.GetCPUUsage(), streamCount: node.CountStreams(),
+	}) {
 		return
 	}
 	node.HandleTick(now)

@@ -23,6 +23,7 @@ import (
 	"bitlark.example/bitlark/internal/config"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/events"
+	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/host/suspension"
 	"bitlark.example/bitlark/internal/ingest"
 	"bitlark.example/bitlark/internal/metadata"
@@ -203,7 +204,8 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 	})
 	service, err := streamlog.New(streamlog.Options{
 		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		Self: self, Network: network, Metadata: client, Leases: leases, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
+		GetCPUUsage: func() cpu.Usage { return cpu.Usage{AvailableCores: 1} },
+		Self:        self, Network: network, Metadata: client, Leases: leases, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
 		Suspensions: suspension.NewDetector(nil), MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,
 	})

@@ -17,8 +17,9 @@ const (
 // CPUSample is the state of the server's process.
 type CPUSample struct {
 	// UsedTime is the total CPU time of the process.
-	UsedTime       time.Duration
-	ProcessorCount int
+	UsedTime time.Duration
+	// ProcessorCount is the number of cores that the process may use, which a quota can make a fraction.
+	ProcessorCount float64
 	// RefusedHandshakeCount is the total of refusals on a new connection. Those on an open one recur, so they are steady load.
 	RefusedHandshakeCount uint64
 }
@@ -48,5 +49,5 @@ func (b *Budget) ObserveCPUUse(now time.Time, sample CPUSample) {
 	}
 	elapsed := now.Sub(r.samples[0].at)
 	r.isReached = elapsed >= minAge &&
-		float64(usedTime-r.samples[0].usedTime) > maxSteadyCPUShare*float64(elapsed)*float64(sample.ProcessorCount)
+		float64(usedTime-r.samples[0].usedTime) > maxSteadyCPUShare*float64(elapsed)*sample.ProcessorCount
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 )
@@ -109,6 +110,8 @@ type forwardAttempt struct {
 	// Valid once the attempt is finished.
 	response *http.Response
 	err      error
+	// refusal is nil unless response refuses a start.
+	refusal *api.Problem
 }
 
 // RoundTrip adds the next server whenever no running attempt has a healthy one.
@@ -143,6 +146,11 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 		select {
 		case attempt := <-finished:
 			running = slices.DeleteFunc(running, func(other *forwardAttempt) bool { return other == attempt })
+			if attempt.refusal != nil && len(remaining) > 0 { // Another server may have CPU time for the start.
+				attempt.response.Body.Close()
+				err = attempt.refusal
+				continue
+			}
 			if attempt.err == nil || request.Context().Err() != nil {
 				return attempt.response, attempt.err
 			}
@@ -171,7 +179,7 @@ func (t *failoverTransport) startAttempt(request *http.Request, server cluster.N
 	go func() {
 		attempt.response, attempt.err = t.transport.RoundTrip(forwarded)
 		if attempt.err == nil && t.isStart {
-			t.startRefusals.observeResponse(server, attempt.response)
+			attempt.refusal = t.startRefusals.observeResponse(server, attempt.response)
 		}
 		finished <- attempt
 	}()

@@ -31,10 +31,10 @@ type startRefusal struct {
 	retryAfter time.Duration
 }
 
-// observeResponse records the response of server to a start, and leaves its body readable.
-func (r *startRefusals) observeResponse(server cluster.NodeID, response *http.Response) {
+// observeResponse records the response of server to a start, and leaves its body readable. It returns the refusal, if that is one.
+func (r *startRefusals) observeResponse(server cluster.NodeID, response *http.Response) *api.Problem {
 	if response.StatusCode != http.StatusServiceUnavailable {
-		return
+		return nil
 	}
 	prefix, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes)) // The next read repeats an error.
 	response.Body = struct {
@@ -42,10 +42,13 @@ func (r *startRefusals) observeResponse(server cluster.NodeID, response *http.Re
 		io.Closer
 	}{io.MultiReader(bytes.NewReader(prefix), response.Body), response.Body}
 	var problem api.Problem
-	if json.Unmarshal(prefix, &problem) == nil && problem.Type == api.ProblemNoCapacity {
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // Without it, the default applies.
-		r.byServer.Store(server, startRefusal{time.Now().Add(startRefusalLifetime), time.Duration(seconds) * time.Second})
+	if json.Unmarshal(prefix, &problem) != nil || problem.Type != api.ProblemNoCapacity {
+		return nil
 	}
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // Without it, the default applies.
+	problem.Status, problem.RetryAfter = response.StatusCode, time.Duration(seconds)*time.Second
+	r.byServer.Store(server, startRefusal{time.Now().Add(startRefusalLifetime), problem.RetryAfter})
+	return &problem
 }
 
 // filterServers removes those of servers that have just refused a start. It returns their refusal if none remains.

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,5 +30,23 @@ func TestServerThatRefusesAStartGetsNoFurtherOne(t *testing.T) {
 		upload("chess", http.StatusOK)
 		time.Sleep(time.Second)
 		upload("new", http.StatusOK)
+	})
+}
+
+func TestRefusedStartGoesToAServerWithCPUTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		time.Sleep(3 * time.Second)
+		upload := func() (serverID string) {
+			response := f.sendRequest(http.MethodPut, eastURL+"/v1/streams/new/broadcasts/a/segments/0", streamKey, "video", http.StatusOK)
+			return strings.Fields(response.Body.String())[0]
+		}
+		preferredID := upload()
+		for id, server := range f.servers {
+			server.refusesUploads.Store(string(id) == preferredID)
+		}
+		if actual := upload(); actual == preferredID {
+			t.Errorf("%s has answered the start, expected another server", actual)
+		}
 	})
 }

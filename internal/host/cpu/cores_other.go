@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cpu
+
+func readCoreTimes() coreTimes { return coreTimes{} }
