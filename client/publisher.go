@@ -240,7 +240,8 @@ func (p *Publisher) PublishSegment(ctx context.Context, segment Segment) (uint64
 // computeUploadDeadline returns the deadline of an upload that starts now.
 func (p *Publisher) computeUploadDeadline(completedAt time.Time) time.Time {
 	timeout := p.options.MaxBacklog - time.Since(completedAt)
-	if timeout > 0 {
+	// A start that is accepted after the backlog's end would be followed by expired segments.
+	if timeout > 0 && !p.busyNodes.hasRefusal() {
 		// In a full queue each segment has only its own duration left. On a slower path every upload
 		// would be canceled with its connection, and the publisher would never catch up.
 		timeout = max(timeout, min(uploadIdleTimeout, p.options.MaxBacklog))

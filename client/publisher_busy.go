@@ -34,3 +34,11 @@ func (b *busyNodes) restoreRetryTimes(baseURLs []string, nodes []uploadNodeState
 	}
 	return refusal
 }
+
+// hasRefusal reports whether a node has refused a request for lack of capacity since the last acknowledgement.
+func (b *busyNodes) hasRefusal() bool {
+	for range b.byURL.Range {
+		return true
+	}
+	return false
+}
