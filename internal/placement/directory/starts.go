@@ -42,7 +42,8 @@ func (r *startRefusals) observeResponse(server cluster.NodeID, response *http.Re
 		io.Closer
 	}{io.MultiReader(bytes.NewReader(prefix), response.Body), response.Body}
 	var problem api.Problem
-	if json.Unmarshal(prefix, &problem) != nil || problem.Type != api.ProblemNoCapacity {
+	_ = json.Unmarshal(prefix, &problem) // Another body leaves no type.
+	if problem.Type != api.ProblemNoCapacity {
 		return nil
 	}
 	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // Without it, the default applies.
