@@ -36,6 +36,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [cost-of-the-runtime](cost-of-the-runtime.md): The cost of Go's runtime and of the lab
 - [cpu-admission](cpu-admission.md): CPU admission without memory
 - [cpu-backlog](cpu-backlog.md): Which work runs first in a CPU shortage
+- [cpu-capacity](cpu-capacity.md): A reserve of CPU time for running broadcasts
 - [cpu-queue](cpu-queue.md): One CPU queue, and the limit of a shortage
 - [delivery-cost](delivery-cost.md): The cost of one delivery
 - [delivery-rules](delivery-rules.md): Delivery in six rules
@@ -316,6 +317,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-late-call-makes-stream-public](bug-late-call-makes-stream-public.md): A late call made a private stream public
 - [bug-late-fence](bug-late-fence.md): Nodes with empty disks trusted a wiped etcd, and reused number 1
 - [bug-late-joiner-follows-raid](bug-late-joiner-follows-raid.md): A viewer that joined after a raid's instant was sent to its target
+- [bug-late-parts-multiply-handshakes](bug-late-parts-multiply-handshakes.md): Late parts multiplied the publishers' handshakes
 - [bug-late-repair-on-full-fleet](bug-late-repair-on-full-fleet.md): On a full fleet, two disk losses 65 s apart lost acknowledged segments
 - [bug-late-resume](bug-late-resume.md): The Go viewer can resume late (partly open)
 - [bug-late-writes](bug-late-writes.md): Late copies of writes undid restores, takedowns and cancellations

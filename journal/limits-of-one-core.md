@@ -48,7 +48,7 @@ In that run's profile, the ownership node has 33% of the servers' time (heartbea
 
 **Starts are refused too late.** The servers logged "process lacks CPU time" at about 600 streams, with queue delays of 15 to 54 ms, and 1,100 more started in the next 10 s.
 `overloadState.observeTick` ignores that signal. It needs a delay above 100 ms for 300 ms, or an ownership node that is 85% busy. Between such delays each server admits 10 starts a second, even on a full core.
-`TestSaturatedServerLimitsStartsBeforeSavesAreLate` is the expected failure.
+`TestSaturatedServerLimitsStartsBeforeSavesAreLate` showed that, until [a reserve](cpu-capacity.md) fixed it.
 
 An experimental build also refused starts while `Options.IsSaturated` was true. It passes that test, and had an eighth of the violations, but less time was stolen from its run. It refused starts from 550 streams on, and still filled the core.
 So a fix also needs a reserve of CPU time, as viewers have.
@@ -72,6 +72,21 @@ Handshakes took 25% of the servers' time. Joins had 140,491 timeouts and only 23
 
 In the raids, 95% of the raiders were to leave at 33 s. The lab's viewers leave only after their first segment, so the joins continued, and the core was still full 20 s later. That does not measure recovery.
 
+### Attempts for the window fetches
+
+The raid to 26,000 in 15 s, on a faster machine, with one valid run each. A directory node forwards a fetch, so that needs only its handshake.
+
+| Set-up | Unanswered of about 80 fetches | Viewers served |
+|---|---|---|
+| 29b35bf1, shared layout. Each directory node gets 4% of the core | 15 | 21,600 |
+| [Shared cores in the viewers' reserve](cpu-capacity.md#what-failed); two runs | 17; 17 | 20,400; 17,300 |
+| That, and directory nodes at normal priority | 9 | 7,250 |
+| 29b35bf1, split layout | 0 | 25,900 |
+| Shared layout, with the fetches sent to the priority listener | 0 | 18,400 |
+
+The bug stays open: `TestWindowFetchIsAnsweredWhileJoinsExceedTheCPUTime`. Before its handshake a fetch looks like a join, so no order of the backlog favors it.
+A mark in the ClientHello was not tried. The node would have to accept every connection, which [completed under half as many joins](handshake-admission.md#dropping-syns).
+
 ## Parts
 
 | Load | Layout | Valid | Violations | Result |
@@ -85,7 +100,7 @@ In the raids, 95% of the raiders were to leave at 33 s. The lab's viewers leave 
 | **Raid to 5,000** | Shared | Yes | **0** | 82% CPU; all are served, 7% after a refusal |
 | Raid to 10,000 | Shared | Yes | 0 | 7,250 are served, and the others refused. No drop or skip |
 
-With 800 streams the load generator used up its 20,000 files, so late parts seem to multiply the publishers' connections. Whether that collapse needs a late generator is open.
+With 800 streams the load generator used up its 20,000 files, so late parts seem to multiply the publishers' connections. [They do](bug-late-parts-multiply-handshakes.md).
 
 ## A raid during a partition
 
