@@ -90,6 +90,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [late-reports](late-reports.md): Late reports are no evidence of missing capacity
 - [late-saves](late-saves.md): Saves on an oversubscribed link
 - [leads-of-61c0118](leads-of-61c0118.md): Four leads on placement and delivery at 61c0118
+- [leads-on-a-full-cluster](leads-on-a-full-cluster.md): Leads on a full cluster
 - [limits-of-one-core](limits-of-one-core.md): The limits of one core
 - [link-emulation](link-emulation.md): Link emulation
 - [load-generator-cpu](load-generator-cpu.md): The load generator's CPU
