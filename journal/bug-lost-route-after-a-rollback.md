@@ -16,7 +16,7 @@ A server also forgets a route that it knew before a read of the record, if that 
 
 **Cost.** Each directory node lists the live streams once after a cold start of etcd, or an election of an external one.
 
-**Two more reads of the record kept such a route,** as a model's reading of the code suggested. A listing then asked the lost holders until its timeout, each time. A start passed for one with holders,
-and so escaped the refusal of an overloaded server. A fetch recovered by itself, because its second round inspects the stream. All now use `readRecord`. `TestListingForgetsARouteThatTheMetadataStoreHasLost`.
+**Two more reads of the record kept such a route,** as a model's reading of the code suggested. A listing then asked the lost holders until its timeout, each time. A lost route without holders made
+an overloaded server refuse a running broadcast as a start (`TestLostRouteWithoutHoldersMakesNoRunningBroadcastAStart`). A fetch recovered by itself, because its second round inspects the stream. All now use `readRecord`. `TestListingForgetsARouteThatTheMetadataStoreHasLost`.
 
 **Remainder.** The roster is not listed again, because every node of a fleet would do so at once. It can keep the servers of the lost history.

@@ -3,6 +3,7 @@ package streamlog
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
@@ -24,6 +25,19 @@ func TestListingForgetsARouteThatTheMetadataStoreHasLost(t *testing.T) {
 		bystander.routes.mergeRoute(testStream, &logpb.Route{Epoch: 5, Owner: "lost-owner", Backup: "lost-backup"})
 		if _, err := bystander.ListWindow(t.Context(), testStream); err != nil {
 			t.Errorf("listing = %v, expected success", err)
+		}
+	})
+}
+
+func TestLostRouteWithoutHoldersMakesNoRunningBroadcastAStart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1)
+		c.servers[0].publishSegments(t, 0, 0)
+		bystander := c.getBystander()
+		bystander.routes.mergeRoute(testStream, &logpb.Route{Epoch: 5})
+		bystander.overload.limitedSince.Store(new(time.Now()))
+		if err := bystander.admitStart(t.Context(), testStream); err != nil {
+			t.Errorf("admission at an overloaded server = %v, expected nil", err)
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (s *Service) admitStart(ctx context.Context, stream string) error {
 	}
 	readContext, cancel := context.WithTimeout(ctx, getMetadataTimeout(s.options.Metadata, metadataTimeout))
 	defer cancel()
-	record, err := s.options.Metadata.GetStream(readContext, stream)
+	record, err := s.readRecord(readContext, stream)
 	s.metrics.countMetadataCall("read", err)
 	if err != nil {
 		if s.locateRoute(ctx, stream).GetOwner() != "" {
