@@ -35,5 +35,5 @@ Held files have their own limits, 256 MiB and 128 MiB for unverified keys, so th
 
 Neither was attempted in code.
 
-- **Sections with wrong keys displace that of an unsigned key.** Only a copy of all key digests at every node can tell the two apart. A filter would need about 32 bits for each key, because a client can probe it for false matches. A [share for each address](bug-one-address-takes-all-connections.md) would help only against another address, and needs the client's address at the server behind a directory node. In the test, all requests come from one.
+- **Sections with wrong keys displace that of an unsigned key.** Only a copy of all key digests at every node can tell the two apart. A filter would need about 32 bits for each key, because a client can probe it for false matches. A [share for each address](bug-one-address-takes-all-connections.md) would help only against another address. In the test, all requests come from one.
 - **A file that arrives over 2 s after its successor is lost.** The fault model called that a limit, but 2 s is a choice, so it is a known issue again. A longer wait would stop the stream for as long after each file that is really lost.

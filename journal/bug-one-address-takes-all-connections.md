@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test of the site's API. With a limit of 1,024 open files, one address kept all 896 connections with
 one request for `/healthz` on each. Nine of nine requests from another address were closed without a status. The server also reported itself as full.
-A unit test then showed the same for the 4,096 playback requests that a directory node forwards.
+With 5,000 unread fetches, one address also kept the 4,096 playback requests that a directory node forwards, and 30 of 30 fetches of another got 503.
 
 **Cause.** Both were first come, first served, and the manual left the connections to a firewall.
 
@@ -22,12 +22,16 @@ when a server decides whether it is full.
 connection of a browser for any newcomer. A flag on each connection that has served a viewer lets one slot protect all of them.
 
 **Result, one run each.** The nine requests get 200. With 200 viewers at the flooding address and 200 newcomers at another, all newcomers failed before.
-Now none fails, and no viewer loses its connection.
+Now none fails, and no viewer loses its connection. The 30 fetches get 200.
 
-**Cost.** A live request locks its slot once more, and a connection that is not pinned updates a heap at each change of state.
+**The first fix was incomplete.** A server shares its memory for window fetches by address, but saw all clients of a directory node as one. With unread fetches of
+200 segments, 62 of 74 fetches of another address still got 503. The directory node now passes the client's address on its peer connection, and 73 of 73 get 200.
+
+**Cost.** A live request locks its slot once more, and a connection that is not pinned updates a heap at each change of state. Among 20,000 addresses,
+the life of a connection with one request costs the table 1.6 to 2.0 µs instead of 0.8, and 232 bytes more.
 
 **Limits.** A newcomer at the flooding address competes with the flood. A client with more than an eighth as many addresses as the node has connections is not told from
 a crowd. One address can still pin four connections for each of its `max-slots-per-address`.
 
 **Tests.** `TestOneAddressKeepsOnlyTheConnectionsThatOthersDoNotNeed`, `TestNewcomerReplacesNoViewerUploadOrProxy`, `TestViewerPinsOnlyItsLatestConnections`,
-`TestSlowFetchesOfOneAddressDoNotBlockAnother`, `TestFullPoolIsSharedEqually`.
+`TestSlowFetchesOfOneAddressDoNotBlockAnother`, `TestServerSeesTheClientAddressOfAForwardedFetch`, `TestSlotPinsItsConnectionUntilItsRemoval`, `TestFullPoolIsSharedEqually`.

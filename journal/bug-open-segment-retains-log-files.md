@@ -14,7 +14,7 @@ log had 481 s of another stream's writes. That could continue for 6.8 hours.
 
 A file is copied if it is three quarters unused at two checks, 15 s apart. A file whose entries expire in order is that sparse for about 7.5 s, so it is never copied.
 
-**Result, one run.** The log has 357 s of writes.
+**Result, one run.** The log has 357 s of writes. In another run, both holders were killed after their first copies, and then served all 38 parts of the open segment.
 
 **Cost.** By calculation, at most a third more writes, and 64 MiB of memory during a copy. The copy yields to commits like the scrub.
 

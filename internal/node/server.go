@@ -208,7 +208,8 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 	s.followTakedowns(settings.DataDir)
 	adminTransport := s.network.NewHTTPTransport(admin.Protocol)
 	s.addServices(func(ctx context.Context) error {
-		return s.requests.serveRequests(ctx, s.network.Listen(directory.HTTPProtocol), mux, httpserver.Options{Logger: s.Logger})
+		forwarded := directory.NewForwardedHandler(mux)
+		return s.requests.serveRequests(ctx, s.network.Listen(directory.HTTPProtocol), forwarded, httpserver.Options{Logger: s.Logger})
 	})
 	s.addServices(func(ctx context.Context) error { <-ctx.Done(); adminTransport.CloseIdleConnections(); return nil })
 	adminHandler := admin.AddUsageRoute(admin.NewServerHandler(s.self, s, s.uploads, s.Metrics), meter)

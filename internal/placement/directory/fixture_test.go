@@ -244,6 +244,7 @@ func (s *fakeServer) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	body, _ := io.ReadAll(request.Body)
 	s.openPaths.Delete(request.URL.Path)
 	writer.Header()[api.HeaderRequestID] = request.Header[api.HeaderRequestID]
+	writer.Header().Set("Test-Remote-Address", request.RemoteAddr)
 	fmt.Fprintf(writer, "%s %s %s %s", s.id, request.Method, request.URL.RequestURI(), body)
 }
 
@@ -337,7 +338,7 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 	})
 	listener := network.Listen(directory.HTTPProtocol)
 	peertest.StartService(f.t, func(ctx context.Context) error {
-		return httpserver.Serve(ctx, listener, server, httpserver.Options{Logger: logger})
+		return httpserver.Serve(ctx, listener, directory.NewForwardedHandler(server), httpserver.Options{Logger: logger})
 	})
 	peertest.StartService(f.t, func(ctx context.Context) error { return server.Run(ctx, server, server) })
 	f.servers[member.ID] = server

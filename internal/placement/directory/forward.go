@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -19,6 +20,20 @@ import (
 
 // HTTPProtocol is the peer protocol on which each server serves its public routes.
 const HTTPProtocol = "http"
+
+// headerClientAddress has the address of a forwarded request's client. Only a listener of HTTPProtocol may trust it.
+const headerClientAddress = "Bitlark-Client-Address"
+
+// NewForwardedHandler returns the handler of HTTPProtocol. It gives next the client's address as RemoteAddr, so the clients
+// of one directory node do not share the limits of one address.
+func NewForwardedHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if address, err := netip.ParseAddr(request.Header.Get(headerClientAddress)); err == nil {
+			request.RemoteAddr = netip.AddrPortFrom(address, 0).String()
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
 
 const (
 	// maxForwardedRequests bounds the concurrent uploads, and separately the playback requests.
@@ -104,15 +119,11 @@ func (f *forwarder) useSlot(slots *fairshare.Pool, request *http.Request, use fu
 	if err != nil {
 		return err
 	}
-	var client fairshare.Client
-	if f.options.GetClientAddress != nil {
-		client = fairshare.NewAddressClient(f.options.GetClientAddress(request))
-	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	stopAbort := func() bool { return false }
 	defer func() { stopAbort() }()
-	release := slots.AcquireSlot(client, func() {
+	release := slots.AcquireSlot(fairshare.NewAddressClient(f.getClientAddress(request)), func() {
 		cancel(errNoSlot)
 		stopAbort = time.AfterFunc(revocationTimeout, func() { httpserver.AbortRequest(ctx) }).Stop // No context ends a blocked read or write.
 	})
@@ -124,6 +135,14 @@ func (f *forwarder) useSlot(slots *fairshare.Pool, request *http.Request, use fu
 		return errNoSlot
 	}
 	return err
+}
+
+// getClientAddress returns the zero Addr if the address is unknown.
+func (f *forwarder) getClientAddress(request *http.Request) netip.Addr {
+	if f.options.GetClientAddress == nil {
+		return netip.Addr{}
+	}
+	return f.options.GetClientAddress(request)
 }
 
 // forwardRequest returns an error only if it has written nothing.
@@ -141,7 +160,10 @@ func (f *forwarder) forwardRequest(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	proxy := httputil.ReverseProxy{
-		Rewrite:   func(proxied *httputil.ProxyRequest) { proxied.Out.Header.Del("Expect") },
+		Rewrite: func(proxied *httputil.ProxyRequest) {
+			proxied.Out.Header.Del("Expect")
+			proxied.Out.Header.Set(headerClientAddress, f.getClientAddress(request).String())
+		},
 		Transport: &failoverTransport{f, servers, body, needsEtcd, isStart},
 		ModifyResponse: func(*http.Response) error {
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(bodyTimeout)) // It fails only on a closed connection.

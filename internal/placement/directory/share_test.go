@@ -38,3 +38,15 @@ func TestSlowFetchesOfOneAddressDoNotBlockAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestServerSeesTheClientAddressOfAForwardedFetch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request, response := httptest.NewRequest(http.MethodGet, eastURL+"/v1/streams/chess/segments/4", nil), httptest.NewRecorder()
+		request.RemoteAddr = "[2001:db8::1]:5"
+		request.Header.Set("Bitlark-Client-Address", "198.51.100.9")
+		f.directories["east-directory-0"].mux.ServeHTTP(response, request)
+		if actual, expected := response.Header().Get("Test-Remote-Address"), "[2001:db8::1]:0"; actual != expected {
+			t.Errorf("RemoteAddr at the server = %q, expected %q", actual, expected)
+		}
+	})
+}
