@@ -71,3 +71,19 @@ func TestCutterMarksALossInsideAFrameWithoutALength(t *testing.T) {
 		}
 	})
 }
+
+func TestCutterIgnoresAUnitStartWithoutAPayload(t *testing.T) {
+	original := encodeMPEGTS(t, 6)
+	var input []byte
+	for packet := range slices.Chunk(original, packetSize) {
+		input = append(input, packet...)
+		if pid, isUnitStart, _ := parsePacket(packet); isUnitStart && pid >= firstTrackPID && pid < firstMapPID {
+			input = append(input, packet[0], packet[1], packet[2], 0x20|packet[3]&0x0F, packetSize-5, 0)
+			input = append(input, strings.Repeat("\xFF", packetSize-6)...)
+		}
+	}
+	actual, expected := cutWithoutLoss(t, input), cutWithoutLoss(t, original)
+	if !slices.EqualFunc(actual, expected, func(a, b media.Segment) bool { return a.Duration == b.Duration && a.Discontinuity == b.Discontinuity }) {
+		t.Errorf("the %d segments differ in duration or discontinuity from the %d of the input without those packets", len(actual), len(expected))
+	}
+}

@@ -30,8 +30,10 @@ func newPacket(pid uint16, payload []byte) packet {
 	return slices.Concat([]byte{syncByte, byte(pid >> 8), byte(pid), 0x10}, payload, bytes.Repeat([]byte{0xFF}, maxPayloadSize-len(payload)))
 }
 
-func (p packet) getPID() uint16    { return uint16(p[1]&0x1F)<<8 | uint16(p[2]) }
-func (p packet) isUnitStart() bool { return p[1]&unitStartFlag != 0 }
+func (p packet) getPID() uint16 { return uint16(p[1]&0x1F)<<8 | uint16(p[2]) }
+
+// isUnitStart ignores the flag of a packet without a payload, such as a clock reference of GStreamer at a constant bitrate.
+func (p packet) isUnitStart() bool { return p[1]&unitStartFlag != 0 && len(p.getPayload()) > 0 }
 
 func (p packet) hasRandomAccessFlag() bool { return p[3]&0x20 != 0 && p[4] > 0 && p[5]&0x40 != 0 }
 
