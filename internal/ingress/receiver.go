@@ -16,6 +16,8 @@ import (
 const (
 	// frameTimeout closes a connection that sends no frame, whatever else it sends.
 	frameTimeout = 15 * time.Second
+	// keyframeTimeout is how long after a decodable frame undecodable ones extend frameTimeout. It covers two of the longest segments.
+	keyframeTimeout = time.Minute
 	// firstFrameAllowance covers an encoder's lookahead, and the longest wait for an SRT packet.
 	firstFrameAllowance = 10 * time.Second
 	// maxTailAge is below the silence after which the cluster replaces a broadcast. The unfinished part of a connection
@@ -35,6 +37,8 @@ type receiver struct {
 	hasNewFrame, hasAnyFrame atomic.Bool
 	startedAt                time.Time // Immutable.
 	hasFrameSinceLoss        bool
+	// decodableAt is the time of the latest frame that was decodable or completed a part, or zero.
+	decodableAt time.Time
 }
 
 func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receiver {
@@ -42,7 +46,10 @@ func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receive
 	r.segmenter = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: timeouts.PartDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
 		StartDelay: s.openDuration, ReportWarning: s.reportWarning,
-		EmitPart: func(part segmenter.Part) error { return uploads.addPart(ctx, part) },
+		EmitPart: func(part segmenter.Part) error {
+			r.decodableAt = time.Now()
+			return uploads.addPart(ctx, part)
+		},
 	})
 	uploads.listTracks = r.segmenter.ListRenditions
 	return r
@@ -71,6 +78,9 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 	r.hasNewFrame.Store(true)
 	r.hasAnyFrame.Store(true)
 	if !r.segmenter.IsAwaitingKeyframe() {
+		r.decodableAt = r.frameAt
+	}
+	if r.frameAt.Sub(r.decodableAt) < keyframeTimeout {
 		r.frameTimer.Reset(frameTimeout)
 	}
 	return r.segmenterError
