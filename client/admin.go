@@ -22,7 +22,7 @@ type AdminOptions struct {
 	Transport http.RoundTripper
 }
 
-// Admin calls the admin API. Each call tries every directory node once, in order, until one
+// Admin calls the admin API. Each call tries every directory node once, from the one that has answered last, until one
 // gives a final response. A call takes effect at most once, and never after a later call that changed
 // the same stream or node. It is safe for concurrent use.
 type Admin struct {
@@ -46,7 +46,7 @@ func NewAdmin(options AdminOptions) (*Admin, error) {
 		return nil, err
 	}
 	return &Admin{documentCaller{
-		baseURLs: options.DirectoryURLs, transport: selectTransport(options.Transport), token: options.Token, timeout: adminTimeout,
+		nodeList: &nodeList{baseURLs: options.DirectoryURLs, transport: selectTransport(options.Transport)}, token: options.Token, timeout: adminTimeout,
 	}}, nil
 }
 

@@ -12,13 +12,11 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
-// documentCaller calls JSON endpoints. Each call tries every node once, in order, until one gives
-// a final response.
+// documentCaller calls JSON endpoints.
 type documentCaller struct {
-	baseURLs  []string
-	transport http.RoundTripper
-	token     string
-	timeout   time.Duration // Of one call at one node.
+	*nodeList
+	token   string
+	timeout time.Duration // Of one call at one node.
 }
 
 func (c documentCaller) callEndpoint(ctx context.Context, method, path string, result any) error {
@@ -27,21 +25,18 @@ func (c documentCaller) callEndpoint(ctx context.Context, method, path string, r
 
 // sendDocument sends the JSON body, unless it is nil. With a nil result it ignores the response's body.
 func (c documentCaller) sendDocument(ctx context.Context, method, path string, body []byte, result any) error {
-	var failures []error
 	commandID := rand.Text()
-	for baseURL := range listNodeURLs(ctx, c.transport, c.baseURLs) {
-		target := joinURL(baseURL, path)
-		err := c.callNode(ctx, method, target, commandID, body, result)
-		if err == nil {
-			return nil
-		}
-		err = fmt.Errorf("%s %s: %w", method, target, err)
-		if !isTransient(err) || ctx.Err() != nil {
-			return err
-		}
-		failures = append(failures, err)
-	}
-	return errors.Join(failures...)
+	return c.callNodes(ctx, func(baseURL string) error {
+		return c.callNode(ctx, method, joinURL(baseURL, path), commandID, body, result)
+	})
+}
+
+// raceDocument gets path by raceNodes.
+func raceDocument[T any](ctx context.Context, c documentCaller, path string, hedgeDelay time.Duration) (T, error) {
+	return raceNodes(ctx, c.nodeList, hedgeDelay, func(ctx context.Context, baseURL string) (result T, err error) {
+		err = c.callNode(ctx, http.MethodGet, joinURL(baseURL, path), "", nil, &result)
+		return result, err
+	})
 }
 
 // callNode makes a change depend on the version that the node has just reported. A copy of the request that
@@ -51,9 +46,12 @@ func (c documentCaller) callNode(ctx context.Context, method, target, commandID 
 	defer cancel()
 	for command := (api.Command{ID: commandID, IfVersion: api.UnknownVersion}); ; {
 		err := c.exchangeRequest(ctx, method, target, command, body, result)
+		if err == nil {
+			return nil
+		}
 		problem, isProblem := errors.AsType[*Problem](err)
 		if !isProblem || problem.Type != api.ProblemVersionConflict || problem.Version == "" {
-			return err
+			return fmt.Errorf("%s %s: %w", method, target, err)
 		}
 		command.IfVersion = problem.Version
 	}

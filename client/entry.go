@@ -8,11 +8,15 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
 	"bitlark.example/bitlark/internal/timeouts"
 )
+
+// entryListHedgeDelay lets a call with a short timeout pass a silent node, which no later call would remember.
+const entryListHedgeDelay = 500 * time.Millisecond
 
 type (
 	// EntryList has the servers at which the viewers of one region join any stream. It has the JSON
@@ -32,22 +36,23 @@ type EntryListOptions struct {
 	Transport http.RoundTripper
 }
 
-// FetchEntryList asks each node once, in order, until one gives a final response. The list is
-// good for any number of viewers during the next 30 s.
+// FetchEntryList asks the nodes in order until one gives a final response, and waits at most 0.5 s
+// before it asks the next too. The list is good for any number of viewers during the next 30 s.
 func FetchEntryList(ctx context.Context, options EntryListOptions) (*EntryList, error) {
 	if err := validateBaseURLs(options.URLs); err != nil {
 		return nil, err
 	}
-	caller := documentCaller{baseURLs: options.URLs, transport: selectTransport(options.Transport), timeout: timeouts.SilenceTimeout}
+	caller := documentCaller{nodeList: &nodeList{baseURLs: options.URLs, transport: selectTransport(options.Transport)}, timeout: timeouts.SilenceTimeout}
 	defer closeDefaultTransport(caller.transport)
-	path, list := api.PathEntryList, &EntryList{}
+	path := api.PathEntryList
 	if options.Region != "" {
 		path += "?" + url.Values{api.QueryRegion: {options.Region}}.Encode()
 	}
-	if err := caller.callEndpoint(ctx, http.MethodGet, path, list); err != nil {
+	list, err := raceDocument[EntryList](ctx, caller, path, entryListHedgeDelay)
+	if err != nil {
 		return nil, err
 	}
-	return list, nil
+	return &list, nil
 }
 
 // origin identifies a node.

@@ -30,7 +30,7 @@ const (
 )
 
 const (
-	// CursorLatest selects only future events.
+	// CursorLatest selects the events that follow the first response of any directory node.
 	CursorLatest = api.CursorLatest
 	// EventReasonReplacement is the Event.Reason of the end and the start between which the stream stays live.
 	EventReasonReplacement = api.EventReasonReplacement
@@ -38,11 +38,17 @@ const (
 	ProblemCursorExpired = api.ProblemCursorExpired
 
 	eventRetryDelay = time.Second
+	// latestHedgeDelay is short, because the caller misses the events that precede the response to CursorLatest.
+	latestHedgeDelay = 20 * time.Millisecond
 )
 
 // ListEvents returns up to 1,000 events that follow the cursor after, or the oldest ones for "". It waits up to 2 s for one.
 func (a *Admin) ListEvents(ctx context.Context, after string) (page EventPage, err error) {
-	err = a.callEndpoint(ctx, http.MethodGet, "/v1/admin/events?"+url.Values{api.QueryAfter: {after}}.Encode(), &page)
+	path := "/v1/admin/events?" + url.Values{api.QueryAfter: {after}}.Encode()
+	if after == CursorLatest {
+		return raceDocument[EventPage](ctx, a.documentCaller, path, latestHedgeDelay)
+	}
+	err = a.callEndpoint(ctx, http.MethodGet, path, &page)
 	return page, err
 }
 
@@ -50,13 +56,10 @@ func (a *Admin) ListEvents(ctx context.Context, after string) (page EventPage, e
 // with an error that no retry can avoid: that of ctx, or a Problem such as ProblemCursorExpired. It stays with a node until that fails.
 func (a *Admin) FollowEvents(ctx context.Context, after string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		for cursor, urlIndex, failureCount := after, 0, 0; ; {
-			node := *a
-			node.baseURLs = a.baseURLs[urlIndex : urlIndex+1]
-			page, err := node.ListEvents(ctx, cursor)
+		for cursor := after; ; {
+			page, err := a.ListEvents(ctx, cursor)
 			if err != nil {
-				urlIndex, failureCount = (urlIndex+1)%len(a.baseURLs), failureCount+1
-				if isTransient(err) && ctx.Err() == nil && (failureCount%len(a.baseURLs) != 0 || timing.SleepFor(ctx, eventRetryDelay)) {
+				if isTransient(err) && ctx.Err() == nil && timing.SleepFor(ctx, eventRetryDelay) {
 					continue
 				}
 				if ctx.Err() != nil {
@@ -70,7 +73,7 @@ func (a *Admin) FollowEvents(ctx context.Context, after string) iter.Seq2[Event,
 					return
 				}
 			}
-			cursor, failureCount = page.Next, 0
+			cursor = page.Next
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -49,9 +48,9 @@ type WindowOptions struct {
 // Window reads the last 5 minutes of a stream, without a slot. Each call tries every node once, from the one
 // that has answered last, until one gives a final response. It is safe for concurrent use.
 type Window struct {
-	options        WindowOptions
-	client         http.Client
-	preferredIndex atomic.Int64 // In options.URLs.
+	options WindowOptions
+	client  http.Client
+	nodes   *nodeList
 }
 
 // NewWindow validates options. It sends no request.
@@ -65,7 +64,8 @@ func NewWindow(options WindowOptions) (window *Window, err error) {
 	if err := validateBaseURLs(options.URLs); err != nil {
 		return nil, err
 	}
-	return &Window{options: options, client: http.Client{Transport: selectTransport(options.Transport)}}, nil
+	transport := selectTransport(options.Transport)
+	return &Window{options: options, client: http.Client{Transport: transport}, nodes: &nodeList{baseURLs: options.URLs, transport: transport}}, nil
 }
 
 // ListSegments has each segment that was saved before the call, unless the listing is not complete. It returns
@@ -116,22 +116,14 @@ func (w *Window) buildQuery(rendition string) url.Values {
 }
 
 // readResource passes the 200 of pathSuffix to readBody. Its error omits the query, which has the signature.
-func (w *Window) readResource(ctx context.Context, pathSuffix, rendition string, timeout time.Duration, readBody func(*http.Response) error) (err error) {
-	firstIndex := int(w.preferredIndex.Load())
-	for offset := range w.options.URLs {
-		index := (firstIndex + offset) % len(w.options.URLs)
-		for baseURL := range listNodeURLs(ctx, w.client.Transport, w.options.URLs[index:index+1]) {
-			target := joinURL(baseURL, "/v1/streams/"+w.options.Stream+pathSuffix)
-			if err = w.exchangeRequest(ctx, target+"?"+w.buildQuery(rendition).Encode(), timeout, readBody); err != nil {
-				err = fmt.Errorf("GET %s: %w", target, stripURL(err))
-			}
-			if err == nil || !isTransient(err) || ctx.Err() != nil {
-				w.preferredIndex.Store(int64(index))
-				return err
-			}
+func (w *Window) readResource(ctx context.Context, pathSuffix, rendition string, timeout time.Duration, readBody func(*http.Response) error) error {
+	return w.nodes.callNodes(ctx, func(baseURL string) error {
+		target := joinURL(baseURL, "/v1/streams/"+w.options.Stream+pathSuffix)
+		if err := w.exchangeRequest(ctx, target+"?"+w.buildQuery(rendition).Encode(), timeout, readBody); err != nil {
+			return fmt.Errorf("GET %s: %w", target, stripURL(err))
 		}
-	}
-	return err
+		return nil
+	})
 }
 
 func (w *Window) exchangeRequest(ctx context.Context, target string, timeout time.Duration, readBody func(*http.Response) error) error {

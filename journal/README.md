@@ -326,6 +326,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-leave-resets-credit](bug-leave-resets-credit.md): A leave reset the limits of a token
 - [bug-listings-delay-saves](bug-listings-delay-saves.md): Window listings without a key delayed the saves of other streams
 - [bug-long-or-large-segments-overload-link](bug-long-or-large-segments-overload-link.md): Long or large segments overloaded the link, and other streams' viewers were dropped
+- [bug-loss-before-a-distant-keyframe](bug-loss-before-a-distant-keyframe.md): One loss disconnected an encoder with a long keyframe interval
 - [bug-lost-host-behind-one-name](bug-lost-host-behind-one-name.md): A lost or isolated host behind one name stopped clients
 - [bug-lost-http2-connection](bug-lost-http2-connection.md): Retries kept using a lost HTTP/2 connection
 - [bug-lost-peer-connection-noticed-late](bug-lost-peer-connection-noticed-late.md): The loss of one connection with a peer was noticed late or never
@@ -460,6 +461,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-two-owners-in-a-partition](bug-two-owners-in-a-partition.md): A partition gave a stream two owners
 - [bug-unbounded-peer-input](bug-unbounded-peer-input.md): Peers could take unbounded memory, dials and retries
 - [bug-unclean-admin-path](bug-unclean-admin-path.md): `DELETE /v1/admin/streams//raid` took down the stream `raid`
+- [bug-unit-start-without-payload](bug-unit-start-without-payload.md): GStreamer's constant-bitrate MPEG-TS had false losses
 - [bug-unknown-region](bug-unknown-region.md): An unknown region blocked a drain and passed the admission hold
 - [bug-unreadable-disk-keeps-streams](bug-unreadable-disk-keeps-streams.md): A disk that failed reads kept its streams
 - [bug-untraced-observations](bug-untraced-observations.md): Faults that were seen and never traced

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,9 @@ const (
 	probeInterval      = 2 * time.Second
 	probeRetryInterval = 200 * time.Millisecond
 )
+
+// lookUpHost is a variable for tests.
+var lookUpHost = net.DefaultResolver.LookupHost
 
 // MonitorCluster probes the directory nodes for CheckHealth, until ctx ends.
 func (s *Service) MonitorCluster(ctx context.Context) error {
@@ -36,23 +41,52 @@ func (s *Service) MonitorCluster(ctx context.Context) error {
 func (s *Service) probeDirectories(ctx context.Context) error {
 	var problems []error
 	for _, baseURL := range s.options.DirectoryURLs {
-		err := s.probeDirectory(ctx, baseURL)
-		if err == nil {
-			return nil
+		for _, transport := range s.listProbeTransports(ctx, baseURL) {
+			err := probeDirectory(ctx, transport, baseURL)
+			if err == nil {
+				return nil
+			}
+			problems = append(problems, err)
 		}
-		problems = append(problems, err)
 	}
 	return fmt.Errorf("no node of directory-urls is healthy: %w", errors.Join(problems...))
 }
 
-func (s *Service) probeDirectory(ctx context.Context, baseURL string) error {
+// listProbeTransports returns a transport for each address of the host of baseURL. The default one would
+// always dial the first, where the kernel of a paused node accepts the connection.
+func (s *Service) listProbeTransports(ctx context.Context, baseURL string) (transports []http.RoundTripper) {
+	base, isStandard := http.DefaultTransport.(*http.Transport)
+	parsed, err := url.Parse(baseURL)
+	if s.options.Transport != nil || !isStandard || err != nil {
+		return []http.RoundTripper{s.options.Transport}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	addresses, _ := lookUpHost(ctx, parsed.Hostname()) // The probe reports a failure, unless a proxy resolves the name.
+	if len(addresses) < 2 {
+		return []http.RoundTripper{base}
+	}
+	for _, address := range addresses {
+		transport := base.Clone()
+		transport.DialContext = func(ctx context.Context, network, target string) (net.Conn, error) {
+			if host, port, _ := net.SplitHostPort(target); host == parsed.Hostname() { // Otherwise it is a proxy.
+				target = net.JoinHostPort(address, port)
+			}
+			return (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, network, target)
+		}
+		transports = append(transports, transport)
+	}
+	return transports
+}
+
+func probeDirectory(ctx context.Context, transport http.RoundTripper, baseURL string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL, nil)
 	if err != nil {
 		return err
 	}
 	request.URL.Path = "/healthz"
 	request.Close = true // A timeout would not close a lost HTTP/2 connection.
-	response, err := (&http.Client{Transport: s.options.Transport, Timeout: probeTimeout}).Do(request)
+	response, err := (&http.Client{Transport: transport, Timeout: probeTimeout}).Do(request)
 	if err != nil {
 		return err
 	}
