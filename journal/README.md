@@ -207,6 +207,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-answers-without-a-lease](bug-answers-without-a-lease.md): Nodes without etcd refused public streams and sent canceled raids
 - [bug-audio-destroys-video](bug-audio-destroys-video.md): Valid audio destroyed the video
 - [bug-backlog-newest-late](bug-backlog-newest-late.md): The newest segment of a backlog was late (partly open)
+- [bug-backup-failed-on-a-full-etcd](bug-backup-failed-on-a-full-etcd.md): A backup failed on a full external etcd
 - [bug-batch-exceeds-request-size](bug-batch-exceeds-request-size.md): Large stream records could fail a whole batch of etcd writes
 - [bug-bitrate-limit-logged-as-outage](bug-bitrate-limit-logged-as-outage.md): An encoder above the bitrate limit was logged as an outage of the cluster
 - [bug-body-begun-on-an-old-proof](bug-body-begun-on-an-old-proof.md): A body was begun without the time to end it
@@ -400,6 +401,9 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-restore-drops-tail](bug-restore-drops-tail.md): A restore dropped the newest segment, and its retry got a second number
 - [bug-restore-freezes-watch-page](bug-restore-freezes-watch-page.md): The jump of a restore froze the watch page
 - [bug-restore-ignores-awaited-servers](bug-restore-ignores-awaited-servers.md): A restore's wait for its servers ended too early or was ignored
+- [bug-restore-lost-a-first-key-in-use](bug-restore-lost-a-first-key-in-use.md): A restore lost a first key that was in use
+- [bug-restore-merged-the-backup-of-another-cluster](bug-restore-merged-the-backup-of-another-cluster.md): A restore merged the backup of another cluster
+- [bug-restore-removed-running-plaintext-servers](bug-restore-removed-running-plaintext-servers.md): A restore removed running servers that had peer-plaintext
 - [bug-restore-rereads-files](bug-restore-rereads-files.md): A restore made nodes load the certificate that they had rejected
 - [bug-restore-revives-keys](bug-restore-revives-keys.md): A restore revived revoked keys and rejected current ones
 - [bug-restore-wait-never-ends-before-upgrade](bug-restore-wait-never-ends-before-upgrade.md): The wait after a restore never ended with servers of 074a7c2

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -19,6 +20,8 @@ import (
 type Backup struct {
 	Version   int       `json:"version"`
 	CreatedAt time.Time `json:"created_at"`
+	// ClusterID is absent from the backups of earlier releases. See recovery.ErrForeignBackup.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// KeyDigests has the SHA-256 of the key of each stream.
 	KeyDigests map[string][]byte `json:"key_digests"`
 	// KeyOrders has the StreamKey.Order of each stream that has one.
@@ -56,8 +59,9 @@ func (m *Maintenance) Close() { m.client.etcd.Close() }
 // CreateBackup reads the stream keys, the takedowns and the changes of access. Nodes may be running. It returns ErrHistoryLost for an
 // etcd that is empty, fenced or being restored, whose backup would replace a complete one as the newest.
 func (m *Maintenance) CreateBackup(ctx context.Context, now time.Time) (backup Backup, err error) {
-	err = m.ReadIntact(ctx, func() (err error) {
+	err = m.ReadIntact(ctx, func(clusterID string) (err error) {
 		backup, err = m.readBackup(ctx, now)
+		backup.ClusterID = clusterID
 		return err
 	})
 	return backup, err
@@ -101,6 +105,9 @@ func (b Backup) checkContents(now time.Time) error {
 	if now.Before(b.CreatedAt) {
 		return fmt.Errorf("this host's clock shows %v, which is before the backup's creation at %v", now, b.CreatedAt)
 	}
+	if strings.Contains(b.ClusterID, recovery.ClusterIDSeparator) {
+		return fmt.Errorf("backup has the invalid cluster_id %.80q", b.ClusterID)
+	}
 	for stream, digest := range b.KeyDigests {
 		if folded, err := api.ParseStreamName(stream); err != nil || folded != stream || len(digest) != sha256.Size {
 			return fmt.Errorf("backup has an invalid name or key digest for stream %.80q", stream)
@@ -114,5 +121,5 @@ func (m *Maintenance) RequestRestore(ctx context.Context, now time.Time, backup 
 	if err := backup.checkContents(now); err != nil {
 		return err
 	}
-	return m.SubmitRequest(ctx, now, backup, recovery.NewServerAddresses(backup.Servers, backup.ServerAddresses))
+	return m.SubmitRequest(ctx, now, backup, backup.ClusterID, recovery.NewServerAddresses(backup.Servers, backup.ServerAddresses))
 }

@@ -91,6 +91,7 @@ func NewClient(options Options) (*Client, error) {
 		KeyStore:     newKeyStore(shared, options.KeyTable, options.Secrets.DeriveKeys("stream key")),
 		EncoderStore: &EncoderStore{subject: shared}, EventStore: &EventStore{shared},
 	}
+	client.cache.inheritedKeys = options.RetainedHistory.FirstKeys
 	client.StreamStore = &StreamStore{subject: shared, keys: client.KeyStore, retained: retained, barrier: store.NewWatchBarrier()}
 	client.CommandStore = newCommandStore(shared, client.Membership, client.StreamStore, client.KeyStore)
 	client.Participant = recovery.NewParticipant(client.buildRecoveryOptions())
@@ -111,7 +112,7 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	loops.Go(func() { c.followMembers(ctx) })
 	loops.Go(func() { c.keyFollower.followChanges(ctx) })
-	loops.Go(func() { c.cache.evictIdleEntries(ctx) })
+	loops.Go(func() { c.cache.evictIdleEntries(ctx, c.etcd) })
 	group.Go(func() error { return c.Participant.Run(ctx) })
 	group.Go(func() error { return c.holdLease(ctx) })
 	return group.Wait()

@@ -57,7 +57,7 @@ func computeTableDigest(entries KeyEntries) string {
 }
 
 // republishKeys returns nil once the etcd with the fence current has this node's keys in use and its table. The former
-// come first, because no disk has them.
+// come first, because few nodes have them.
 func (c *KeyStore) republishKeys(ctx context.Context, current store.Fence) error {
 	table, used := c.GetKeyTable().listEntries(), make(KeyEntries)
 	for stream, key := range c.cache.listUsedKeys() {

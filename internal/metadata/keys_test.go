@@ -48,6 +48,7 @@ func (k *keyLoss) startServer() {
 	k.server, k.stop = server, func() {
 		stop()
 		k.options.Position, k.options.KeyTable = server.GetPosition(), server.GetKeyTable().BuildSnapshot()
+		k.options.RetainedHistory.FirstKeys = server.GetRetainedHistory().FirstKeys
 	}
 	requireSuccess(k.T, server.WaitForRegistration(k.Context()))
 }
@@ -69,10 +70,10 @@ func (k *keyLoss) runStep(step string) {
 	case "stop":
 		k.stop()
 	case "wipe-server":
-		k.options.KeyTable = nil
+		k.options.KeyTable, k.options.RetainedHistory = nil, metadata.RetainedHistory{}
 	case "replace-server":
 		k.stop()
-		k.options.Position, k.options.KeyTable = metadata.Position{}, nil
+		k.options.Position, k.options.KeyTable, k.options.RetainedHistory = metadata.Position{}, nil, metadata.RetainedHistory{}
 		k.startServer()
 		k.waitForRetention()
 	case "restart-new-server":
@@ -134,7 +135,10 @@ func TestNewestKeyOutlastsALoss(t *testing.T) {
 		"only the backup has the key":            {"key", "image", "key", "backup", "stop", "wipe-server", "loss", "start", "stop", "restore", "start"},
 		"only etcd has the key":                  {"key", "backup", "key", "stop", "wipe-server", "restore", "start"},
 		"only a server has the key":              {"key", "backup", "key", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
-		"only an owner has the first key":        {"backup", "key", "upload", "loss", "fence", "stop", "restore", "start"},
+		"only an owner has the first key":        {"backup", "key", "upload", "loss", "fence", "stop", "wipe-server", "restore", "start"},
+		"only an owner's disk has the first key": {"backup", "key", "upload", "stop", "loss", "restore", "start"},
+		"a stored first key is replaced":         {"backup", "key", "upload", "stop", "start", "key", "stop", "loss", "restore", "start"},
+		"a stored first key is taken down":       {"backup", "key", "upload", "stop", "start", "takedown", "stop", "loss", "restore", "start"},
 		"only a server has the second takedown":  {"key", "takedown", "key", "backup", "takedown", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
 		"the backup's takedown precedes the key": {"key", "takedown", "backup", "key", "key", "stop", "loss", "start", "fence", "stop", "wipe-server", "restore", "start"},
 		"only a later server has the key":        {"key", "backup", "key", "replace-server", "stop", "loss", "restore", "start"},

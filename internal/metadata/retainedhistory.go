@@ -37,6 +37,8 @@ type RetainedHistory struct {
 	Ends []EndedBroadcast `json:"ends,omitempty"`
 	// DiskLosses are those of the last diskLossLifetime.
 	DiskLosses DiskLosses `json:"disk_losses,omitempty"`
+	// FirstKeys has the keys in use that the KeyTable omits, by stream.
+	FirstKeys map[string]StreamKey `json:"first_keys,omitempty"`
 }
 
 // EndedBroadcast is one element of the StreamRecord.EndedBroadcasts of Stream.
@@ -125,14 +127,14 @@ func (c *Membership) sampleRoster() {
 }
 
 // GetRetainedHistory returns the value of Options.RetainedHistory for the next process. The caller must not modify it.
-func (c *Membership) GetRetainedHistory() RetainedHistory {
+func (c *Client) GetRetainedHistory() RetainedHistory {
 	c.sampleRoster()
-	k, diskLosses := c.retained, c.members.listDiskLosses()
+	k, diskLosses, firstKeys := c.Membership.retained, c.members.listDiskLosses(), c.cache.listFirstKeys()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	history := k.snapshot
 	history.Ends = slices.Clip(k.ends) // observeRecord only appends.
-	history.DiskLosses = diskLosses
+	history.DiskLosses, history.FirstKeys = diskLosses, firstKeys
 	return history
 }
 

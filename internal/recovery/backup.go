@@ -5,18 +5,16 @@ import (
 	"context"
 	"fmt"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"bitlark.example/bitlark/internal/metadata/store"
 )
 
-// ReadIntact calls read, and returns nil only if etcd was in PhaseNormal of one generation throughout.
-func (m *Operator) ReadIntact(ctx context.Context, read func() error) error {
+// ReadIntact calls read with the cluster ID, and returns nil only if etcd was in PhaseNormal of one generation throughout.
+func (m *Operator) ReadIntact(ctx context.Context, read func(clusterID string) error) error {
 	before, err := m.readIntactGeneration(ctx)
 	if err != nil {
 		return err
 	}
-	if err := read(); err != nil {
+	if err := read(getClusterID(before)); err != nil {
 		return err
 	}
 	if after, err := m.readIntactGeneration(ctx); err != nil || after != before {
@@ -26,11 +24,14 @@ func (m *Operator) ReadIntact(ctx context.Context, read func() error) error {
 }
 
 func (m *Operator) readIntactGeneration(ctx context.Context) (store.Generation, error) {
-	response, err := m.etcd.CommitOperations(ctx, clientv3.OpGet(store.GenerationKey))
+	response, err := m.etcd.ReadKey(ctx, store.GenerationKey) // A full etcd 3.4 refuses every transaction.
 	if err != nil {
 		return store.Generation{}, err
 	}
-	current, err := store.DecodeRead[store.Fence](response.Responses[0])
+	var current store.Fence
+	if response.Count > 0 {
+		current, err = store.DecodeValue[store.Fence](response.Kvs[0].Key, response.Kvs[0].Value)
+	}
 	if err != nil || current.ID == "" || current.Loss != "" {
 		return store.Generation{}, fmt.Errorf("etcd is empty, fenced or being restored, so its backup would be incomplete: %w",
 			store.ErrHistoryLost)

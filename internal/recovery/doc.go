@@ -16,6 +16,7 @@
 //     (formerservers.go). No timeout replaces a report, so an etcd in PhaseNormal is complete.
 //   - Every write-back and every write of a merge is conditional on the value of the generation key.
 //   - A backup is read only within PhaseNormal of one generation (backup.go).
+//   - No backup is merged whose cluster ID differs from that of every reporting node (clusterid.go).
 //   - The minimum number of a generation is above every segment number and epoch of all earlier ones.
 //   - Members of etcd that have different histories take no restore (divergence.go).
 //

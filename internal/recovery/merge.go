@@ -30,6 +30,9 @@ func (m *machine) mergeIfComplete(ctx context.Context, status Status) error {
 	if status.Phase < PhaseCollecting || status.MissingCount > 0 {
 		return nil
 	}
+	if err := status.checkBackupCluster(); err != nil {
+		return err
+	}
 	if lock, err := m.etcd.ReadKey(ctx, mergeLockKey); err != nil || lock.Count > 0 {
 		return err
 	}
@@ -68,8 +71,18 @@ func (m *machine) mergeReports(ctx context.Context, current round, mergingValue 
 	if err != nil {
 		return fmt.Errorf("read the stored backup: %w", err)
 	}
+	stored, err := m.etcd.CommitOperations(ctx, buildClusterIDRead())
+	if err != nil {
+		return err
+	}
+	clusterID, err := current.request.selectClusterID(decodeClusterIDs(stored.Responses[0]))
+	if err != nil {
+		return err
+	}
 	// Another volume may have assigned numbers between the request and the last cold start.
-	generation := store.Generation{ID: current.request.ID, MinNumber: max(current.request.MinNumber, current.coldStartMinimum)}
+	generation := store.Generation{
+		ID: clusterID + ClusterIDSeparator + current.request.ID, MinNumber: max(current.request.MinNumber, current.coldStartMinimum),
+	}
 	writes, ambiguousStreams, err := m.node.MergeContents(ctx, backup, generation.MinNumber, mergingValue)
 	if err != nil {
 		return err

@@ -104,8 +104,11 @@ func (m *Participant) updateStatus(ctx context.Context) error {
 	return err
 }
 
-// writeNodeStateBack gives the fenced etcd the servers, the stream keys and the disk losses that this node knows.
+// writeNodeStateBack gives the fenced etcd the cluster ID, the servers, the stream keys and the disk losses that this node knows.
 func (m *Participant) writeNodeStateBack(ctx context.Context, current round) error {
+	if err := m.writeClusterIDBack(ctx, current); err != nil {
+		return fmt.Errorf("write the cluster ID back: %w", err)
+	}
 	servers, isComplete := m.node.ListKnownServers()
 	if err := m.addFormerServers(ctx, current, servers); err != nil {
 		return err

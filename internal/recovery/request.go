@@ -36,11 +36,12 @@ func getBackupPrefix(restoreID string) string { return KeyPrefix + "backup/" + r
 
 // SubmitRequest fences etcd, stores backup and its servers in it, and starts PhaseCollecting. It replaces an earlier request. The restore
 // then finishes without the caller. Unless etcd is fenced or empty, it returns ErrMemberLive while a node holds its lease.
+// It returns ErrForeignBackup if the earlier reports contradict clusterID, which is that of backup or "". So does ContinueRestore.
 //
 // The minimum number is now in microseconds, and no stream uses a million numbers a second. So the minimum number is above every
 // earlier number without knowledge of any: also for streams that backup lacks, and when one backup is restored twice.
-func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any, servers ServerAddresses) error {
-	request := restoreRequest{store.Generation{ID: rand.Text(), MinNumber: uint64(now.UnixMicro())}}
+func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any, clusterID string, servers ServerAddresses) error {
+	request := restoreRequest{store.Generation{ID: rand.Text(), MinNumber: uint64(now.UnixMicro())}, clusterID}
 	if err := m.checkMembersAgree(ctx); err != nil {
 		return err
 	}
@@ -48,6 +49,13 @@ func (m *Operator) SubmitRequest(ctx context.Context, now time.Time, backup any,
 		return err
 	}
 	if err := m.ensureOpenFence(ctx, request.MinNumber); err != nil {
+		return err
+	}
+	status, err := m.ReadStatus(ctx, 1)
+	if err != nil {
+		return err
+	}
+	if _, err := request.selectClusterID(status.clusterIDs); err != nil {
 		return err
 	}
 	if err := m.storeRestoreRequest(ctx, request, backup, servers); err != nil {
@@ -110,7 +118,7 @@ func (m *machine) storeRestoreRequest(ctx context.Context, request restoreReques
 	if err := m.commitInFence(ctx, current, write); err != nil {
 		return err
 	}
-	if current, err = m.readRound(ctx); err != nil || current.fence.ID == request.ID {
+	if current, err = m.readRound(ctx); err != nil || request.hasStarted(current.fence.Generation) {
 		return err
 	}
 	if current.request != request {
@@ -145,6 +153,9 @@ func (m *Operator) ContinueRestore(ctx context.Context) (RestoreResult, error) {
 			continue
 		case status.MissingCount != previousCount:
 			previousCount, deadline = status.MissingCount, time.Now().Add(reportTimeout)
+		}
+		if err := status.checkBackupCluster(); err != nil {
+			return RestoreResult{}, err
 		}
 		leases, _, err := m.etcd.ListPrefix(ctx, store.LeasePrefix)
 		isMissing := func(lease *mvccpb.KeyValue) bool {

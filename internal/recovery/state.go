@@ -36,8 +36,10 @@ const (
 
 // restoreRequest is the value of restoreRequestKey.
 type restoreRequest struct {
-	// Generation is the next one. Its ID also identifies the request and its stored backup.
+	// Generation is the next one. Its ID identifies the request and its stored backup, and the merge prefixes the cluster ID.
 	store.Generation
+	// BackupClusterID is "" without a backup, and for a backup of an earlier release.
+	BackupClusterID string `json:"backup_cluster_id,omitempty"`
 }
 
 // round is one collection of reports. A restore request or a cold start of etcd begins another: a fence returns
@@ -47,6 +49,8 @@ type round struct {
 	request restoreRequest // Zero in PhaseFenced.
 	// coldStartMinimum is the value of store.ColdStartKey, or 0.
 	coldStartMinimum uint64
+	// clusterIDs are those that nodes have written back, ascending. Only ReadStatus reads them, and not in PhaseMerging.
+	clusterIDs []string
 	// keys has the reads of store.GenerationKey, restoreRequestKey and store.ColdStartKey.
 	keys store.ReadSet
 }
@@ -118,7 +122,7 @@ func (m *machine) ReadStatus(ctx context.Context, maxServerCount int64) (Status,
 	}
 	result, err := m.etcd.CommitUnverified(ctx, clientv3.OpTxn(current.compareUnchanged(), []clientv3.Op{
 		clientv3.OpGet(current.getMissingKey(""), clientv3.WithPrefix(), clientv3.WithLimit(maxServerCount)),
-		clientv3.OpGet(current.getReportKey(UnknownServers)),
+		clientv3.OpGet(current.getReportKey(UnknownServers)), buildClusterIDRead(),
 	}, nil))
 	if err != nil {
 		return Status{}, err
@@ -128,7 +132,7 @@ func (m *machine) ReadStatus(ctx context.Context, maxServerCount int64) (Status,
 		return m.ReadStatus(ctx, maxServerCount)
 	}
 	missing := response.Responses[0].GetResponseRange()
-	status.MissingCount = int(missing.Count)
+	status.MissingCount, status.clusterIDs = int(missing.Count), decodeClusterIDs(response.Responses[2])
 	for _, entry := range missing.Kvs {
 		status.MissingServers = append(status.MissingServers, cluster.NodeID(entry.Key[len(current.getMissingKey("")):]))
 	}
@@ -163,6 +167,8 @@ func (e fenceError) Error() string {
 	if e.status.MissingCount > 0 {
 		message += "; no report from " + e.status.FormatMissingServers() +
 			": start each, or run `bitlark remove ID` if it has stopped permanently"
+	} else if err := e.status.checkBackupCluster(); err != nil {
+		message += "; " + ErrForeignBackup.Error()
 	}
 	return message
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // ErrMemberLive indicates that a node is running, or has stopped within the lease TTL.
-var ErrMemberLive = errors.New("node holds its etcd lease")
+var ErrMemberLive = errors.New("node holds its etcd lease or answers at its peer-address")
 
 // RenewLease returns lease, or a new lease if it is absent or has expired. It always tries the
 // nearest member first, so requests return there after that member recovers.
