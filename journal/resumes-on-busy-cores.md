@@ -54,3 +54,18 @@ After a crash the viewer has the rest of the silence timeout, and now says so wi
 | **With** | 1.04; 1.17 | 0; 0 | 0 |
 
 The p99 changes only where over 1% of about 400 resumes are refused.
+
+## After the reserve for broadcasts
+
+Measured with the nodes on two cores and the load on two others, on a busy virtual machine, one run each. The share is the nodes' use of their cores before the fault.
+[That reserve](cpu-capacity.md) changes nothing here, and none of these misses is fixed. In each invalid run the load generator was late.
+
+| Workload; scale | Share | Build | Valid | Violations | Result |
+|---|---|---|---|---|---|
+| `busy-region-lost`; 0.005 | 50% | 29b35bf1; ac9701e0 | Yes | 0; 0 | Resume p99 3.2; 3.7 |
+| `busy-region-lost`; 0.0085 | 75%; 70% | 29b35bf1; ac9701e0 | No | 532; 538 | Resume p99 8.1; 8.9 |
+| The same | 70% | Shared cores in the viewers' reserve | Yes | 2 | Resume p99 5.4. It admitted all initial viewers too, so we do not attribute the difference to it |
+| `busy-restart`; 0.004 | 50% | 29b35bf1; ac9701e0 | No | 0; 0 | 95% are back after 8.5 in both |
+| `busy-restart`; 0.006 | 60% | Shortly before ac9701e0 | No | 13,742 | 95% are back after 14.5 |
+
+`BenchmarkMetadataOutage`, with etcd paused for 5 minutes and everything on two cores, passed at ac9701e0: no skip, and 1.8% more sockets at a server. Its use of the cores was not recorded.
