@@ -247,3 +247,9 @@ The trivial program ran on three hosts of the rehearsal. They took 7.4 to 9.8 µ
 | copy | 5.7 | 2.0 | 1.0 | 1.5 | 364 | 537 | 4.6 | 94.4 |
 | handshake | 469 | 5.0 | 1.0 | 7.5 | 1811 | 1018 | 1.0 | 2.2 |
 | cores | 29.6 |  |  |  |  | 444 |  | 15.0 |
+
+## After the lower costs and the avoidance of slow servers
+
+**Question.** The run above showed that stalled hosts make the tail. Since then the servers have become [cheaper](lower-costs.md), the directory avoids slow ones, and a server refuses starts on full cores.
+Do these reduce the violations and the raids' p99 at full size, or do the two new rules move work back and forth when some hosts always stall? On one machine, all servers share their stalls and there is one region's worth of them.
+The commands and the hosts' sizes are the same, so no rehearsal precedes the run.
