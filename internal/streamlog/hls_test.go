@@ -50,7 +50,11 @@ type hlsCluster struct {
 	userAgent   string
 	// blockedUntil delays the uploads of each server.
 	blockedUntil [4]time.Time
-	log          strings.Builder
+	// unlistedUntil fails the listings of each server.
+	unlistedUntil [4]time.Time
+	// lacksKey makes the key checks of each server time out, as without etcd and a cached key.
+	lacksKey [4]atomic.Bool
+	log      strings.Builder
 
 	mu        sync.Mutex
 	record    metadata.EncoderRecord
@@ -64,7 +68,29 @@ type blockedIngest struct {
 	// isOwnerBusy refuses each upload, as another broadcast of the stream does.
 	isOwnerBusy *atomic.Bool
 	// saveDelay precedes the acknowledgement of each save.
-	saveDelay *time.Duration
+	saveDelay     *time.Duration
+	unlistedUntil *time.Time
+}
+
+func (b blockedIngest) ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error) {
+	if time.Now().Before(*b.unlistedUntil) {
+		return nil, errors.New("no holder is current")
+	}
+	return b.Ingest.ListRenditionUploads(ctx, stream, selector)
+}
+
+// serverMetadata is the hlsupload.Metadata of one server.
+type serverMetadata struct {
+	*hlsCluster
+	server int
+}
+
+func (m serverMetadata) VerifyKey(ctx context.Context, stream, key string) error {
+	if m.lacksKey[m.server].Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return m.hlsCluster.VerifyKey(ctx, stream, key)
 }
 
 func (b blockedIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
@@ -87,7 +113,8 @@ func runWithHLSCluster(t *testing.T, test func(*hlsCluster)) {
 		for index := range 4 {
 			c.muxes = append(c.muxes, accesstest.NewMux())
 			c.services = append(c.services, hlsupload.New(hlsupload.Options{
-				Ingest: blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy, &c.saveDelay}, Metadata: c, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
+				Ingest:   blockedIngest{c.GetService(index), &c.blockedUntil[index], &c.isOwnerBusy, &c.saveDelay, &c.unlistedUntil[index]},
+				Metadata: serverMetadata{c, index}, MaxSegmentBytes: 1 << 20, MaxBitrateBps: 1e7, UploadBudget: requestbody.NewBudget(16 << 20),
 				Logger: logger, Metrics: prometheus.NewRegistry(),
 			}))
 			c.services[index].RegisterRoutes(c.muxes[index])

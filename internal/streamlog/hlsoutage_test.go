@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/streamlog"
 )
 
 // sendVariantsInOutage starts two variants of fileCount files while etcd is down, and returns their renditions.
@@ -85,5 +88,68 @@ func TestRunWithVariantsEndsWhileEtcdIsSlowOrDown(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestRunContinuesWithoutEtcdAtAServerThatLacksItsKey(t *testing.T) {
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.putFiles(0, "A a0")
+		c.isEtcdDown.Store(true)
+		for server := range 4 {
+			c.lacksKey[server].Store(server > 0)
+		}
+		c.putFiles(1, "a1 a2")
+		c.putFiles(2, "a3")
+		c.putFiles(3, "a4")
+		c.expectSaved("Aa0 Aa1 Aa2 Aa3 Aa4")
+		if strings.Contains(c.responses.String(), "503") {
+			c.t.Errorf("responses = %q, expected no 503", &c.responses)
+		}
+		time.Sleep(10 * time.Second) // The key checks time out.
+	})
+}
+
+func TestOwnerConfirmsOnlyTheCurrentKey(t *testing.T) {
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		assertConfirmation := func(key string, expected bool) {
+			if actual := c.GetService(2).ConfirmKey(c.t.Context(), streamlog.HLSTestStream, key); actual != expected {
+				c.t.Errorf("ConfirmKey(%q) = %v with key version %d, expected %v", key, actual, c.keyVersion.Load(), expected)
+			}
+		}
+		assertConfirmation("secret0", false) // The stream has no owner.
+		c.putFiles(0, "A a0")
+		assertConfirmation("secret0", true)
+		assertConfirmation("wrong", false)
+		c.keyVersion.Add(1)
+		assertConfirmation("secret0", false)
+	})
+}
+
+// After the loss of the record, the files reach a server that has not cached it, and that cannot list the window for outage.
+func TestVariantsContinueAfterTheLossOfTheirRecordAndAFailedListing(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 12 * time.Second} {
+		for isMP4, prefixes := range map[bool][2]string{false: {"0.", "1."}, true: {"A0.", "B1."}} {
+			runWithHLSCluster(t, func(c *hlsCluster) {
+				time.AfterFunc(7*time.Second, func() {
+					c.mu.Lock()
+					defer c.mu.Unlock()
+					c.record = metadata.EncoderRecord{}
+				})
+				c.unlistedUntil[1] = time.Now().Add(8*time.Second + outage)
+				for number := range 2 {
+					variantSender{
+						number: number, fileCount: 15, isMP4: isMP4, delay: time.Duration(number) * 70 * time.Millisecond,
+						chooseServer: func(index, _ int) int { return min(index/3, 1) },
+					}.startRequests(c)
+				}
+				c.waitForFiles()
+				time.Sleep(time.Second)
+				for number, prefix := range prefixes {
+					if actual, expected := c.describeRendition(fmt.Sprint("v", number)), describeFiles(prefix, 0, 15); actual != expected {
+						c.t.Errorf("after an outage of %v, rendition v%d has %q, expected %q", outage, number, actual, expected)
+					}
+				}
+			})
+		}
 	}
 }

@@ -196,6 +196,9 @@ func (h localHolder) DescribeStream(
 			node.PinSegment(now, request.Stream, request.RefusedNumber)
 			response = node.DescribeStream(now, request.Stream, request.ListSegments, request.Rendition)
 			response.DiskFaults = node.ListDiskFaults(request.Stream)
+			if len(request.Key) > 0 {
+				response.IsKeyCurrent = h.service.isOwnedKey(node.GetRecord(request.Stream), string(request.Key))
+			}
 		})
 		return response
 	}

@@ -29,6 +29,8 @@ type encoder struct {
 	losses       lossDetector
 	recordWrites *rate.Limiter
 	usedAt       time.Time // Guarded by Service.mu.
+	// needsOwnerCheck is true from a confirmation of the key by the owner until this server has verified it. Service.mu guards it.
+	needsOwnerCheck bool
 
 	mu      sync.Mutex    // Guards the fields below, and those of each run and ticket.
 	changed chan struct{} // Closed and replaced by each updateState.

@@ -2,6 +2,7 @@ package hlsupload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -78,14 +79,14 @@ func addInitSection(record *metadata.EncoderRecord, fileName string, initSection
 	return nil
 }
 
-// loadInitSection returns the initialization section that f lacks, if any.
-func (r *run) loadInitSection(ctx context.Context, f *file) ([]byte, error) {
+// loadInitSection returns the initialization section that f lacks, if any. rendition is empty if the run has one variant.
+func (r *run) loadInitSection(ctx context.Context, f *file, rendition string) ([]byte, error) {
 	getInitSection := func() (initSection []byte) {
 		r.readState(func() {
-			if f.rendition == "" && !r.record.HasRenditions() {
+			if rendition == "" && !r.record.HasRenditions() {
 				initSection = r.record.GetInitSection(r.record.Variant.InitSection)
 			} else if initSection = r.record.InitSections[f.listing.initSection]; initSection == nil {
-				initSection = r.variants.recoveredInitSections[f.rendition]
+				initSection = r.variants.recoveredInitSections[rendition]
 			}
 		})
 		return initSection
@@ -97,16 +98,16 @@ func (r *run) loadInitSection(ctx context.Context, f *file) ([]byte, error) {
 	}
 	if initSection := getInitSection(); initSection != nil {
 		return initSection, nil
-	} else if f.rendition == "" {
+	} else if rendition == "" {
 		return nil, errInitSectionMissing
 	}
-	newest, found := r.findNewestUpload(ctx, r.getRunID(""), f.rendition)
-	if !found {
-		return nil, errInitSectionMissing
+	newest, found, err := r.findNewestUpload(ctx, r.getRunID(""), rendition)
+	if r.recordFailure(err); !found {
+		return nil, cmp.Or(err, errInitSectionMissing)
 	}
-	initSection, err := r.readSavedInitSection(ctx, f.rendition, newest.Number)
+	initSection, err := r.readSavedInitSection(ctx, rendition, newest.Number)
 	if err == nil {
-		r.updateState(func() { r.variants.recoveredInitSections[f.rendition] = initSection })
+		r.updateState(func() { r.variants.recoveredInitSections[rendition] = initSection })
 	}
 	return initSection, err
 }

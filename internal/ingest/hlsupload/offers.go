@@ -143,7 +143,7 @@ func (r *run) declareVariant(ctx context.Context, variant metadata.EncoderRendit
 		return err
 	}
 	if index := findRendition(record.Renditions, variant.Name); index < 0 || isUndeclared(record.Renditions[index]) {
-		initSection, err := r.loadInitSection(ctx, f)
+		initSection, err := r.loadInitSection(ctx, f, variant.Name)
 		if err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (w *predecessorWait) recordMiss(ctx context.Context) {
 func (w *predecessorWait) readProgress(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
 	defer cancel()
-	newest, _ := w.run.findNewestUpload(ctx, w.run.getRunID(""), w.own.rendition) // The backlog may begin with an earlier run.
+	newest, _, _ := w.run.findNewestUpload(ctx, w.run.getRunID(""), w.own.rendition) // The backlog may begin with an earlier run.
 	hasAdvanced := newest.Number > w.newestNumber
 	w.newestNumber = max(w.newestNumber, newest.Number)
 	return hasAdvanced

@@ -96,7 +96,7 @@ func (r *run) swapRecord(ctx context.Context, next metadata.EncoderRecord) (meta
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	// A revoked key must not displace the record of its successor.
-	if err := r.service.verifyKey(ctx, r.stream, r.key); err != nil {
+	if err := r.service.verifyStoredKey(ctx, r.stream, r.key); err != nil {
 		return metadata.EncoderRecord{}, err
 	}
 	byteCount := max(countRecordBytes(next), minRecordBytes)
@@ -130,12 +130,18 @@ func (r *run) waitForWriteRate(ctx context.Context, byteCount int) error {
 	return nil
 }
 
-// renewRecord keeps the record from expiring. After a failure, the next file tries again.
+// renewRecord keeps the record from expiring, and stores it again after a restore of etcd, which omits it. It does not block.
+// After a failure, the next file tries again.
 func (r *run) renewRecord(ctx context.Context) {
-	if r.getRecord().NeedsRenewal() {
-		ctx, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
-		defer cancel()
-		_ = r.updateRecord(ctx, func(*metadata.EncoderRecord) error { return nil })
+	record := r.getRecord()
+	predatesRestore := record.Revision == 0 && !record.StoredAt.IsZero() // See forgetRevisions.
+	if (predatesRestore || record.NeedsRenewal()) && r.variants.turn.TryAcquire(1) {
+		go func() {
+			defer r.variants.turn.Release(1)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requiredRecordTimeout)
+			defer cancel()
+			_ = r.updateRecord(ctx, func(*metadata.EncoderRecord) error { return nil })
+		}()
 	}
 }
 

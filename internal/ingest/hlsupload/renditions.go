@@ -62,12 +62,14 @@ func (r *run) findRenditions(ctx context.Context, f *file) error {
 	isFirst := f.isFirst || f.listing.isOnlyFile
 	if !isFirst {
 		if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
-			r.recoverRenditions(ctx)
+			if err := r.recoverRenditions(ctx); err != nil && r.getRecord().Variant.FilePattern == "" {
+				return err
+			}
 		}
 		if record := r.getRecord(); record.HasRenditions() || record.Variant.FilePattern != "" {
 			return nil
-		} else if _, hasStarted := r.findNewestUpload(ctx, r.getRunID(f.pattern), ""); hasStarted {
-			return nil
+		} else if _, hasStarted, err := r.findNewestUpload(ctx, r.getRunID(f.pattern), ""); hasStarted || err != nil {
+			return err
 		}
 	}
 	if err := r.storeOffers(ctx); err != nil {
@@ -124,7 +126,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		r.readState(func() {
 			isPending = slices.ContainsFunc(r.tickets, func(other *ticket) bool { return other.runName == r.name && other.rendition == "" && !other.isArriving })
 		})
-		if newest, found := r.findNewestUpload(ctx, r.getRunID(""), name); found && newest.Index >= last.sequence {
+		if newest, found, _ := r.findNewestUpload(ctx, r.getRunID(""), name); found && newest.Index >= last.sequence {
 			break
 		}
 		if wait.recordMiss(ctx); !wait.mayHaveBacklog(ctx) && !isPending && time.Since(startedAt) > 2*reorderTimeout {

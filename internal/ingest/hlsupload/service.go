@@ -30,7 +30,6 @@ import (
 )
 
 const (
-	keyCheckTimeout = 5 * time.Second
 	// saveTimeout bounds the time until a file's response, and its reordering and retries unless deadline.go extends them. It is
 	// below the time after which a directory node also sends the file to another server.
 	saveTimeout = 15 * time.Second
@@ -43,6 +42,7 @@ const (
 // Ingest saves segments and reads the window. *streamlog.Service implements it.
 type Ingest interface {
 	UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error)
+	ConfirmKey(ctx context.Context, stream, key string) bool
 	EndRun(ctx context.Context, stream, key string, run ownership.RunFile, lastIndex uint64) error
 	ListRenditionUploads(ctx context.Context, stream, selector string) ([]metadata.EntryHeader, error)
 	ReadRenditionSegment(ctx context.Context, stream, selector string, number uint64) (*segment.Segment, error)
@@ -233,16 +233,6 @@ func (s *Service) serveFile(writer *detachableResponse, request *http.Request) e
 	if err != nil {
 		// The encoder does not read the response, so only the operator can see the cause.
 		s.options.Logger.Warn("HLS ingest rejected a file", "stream", stream, "error", err)
-	}
-	return err
-}
-
-func (s *Service) verifyKey(ctx context.Context, stream, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
-	defer cancel()
-	err := s.getOptions().Metadata.VerifyKey(ctx, stream, key)
-	if errors.Is(err, metadata.ErrInvalidKey) {
-		return api.NewInvalidKeyProblem(stream)
 	}
 	return err
 }

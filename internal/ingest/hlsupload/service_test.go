@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -45,6 +46,8 @@ func (f *fakeCluster) UploadSegment(_ context.Context, upload ingest.Upload) (in
 	f.bodies = append(f.bodies, string(upload.Body))
 	return ingest.Result{Number: uint64(len(f.bodies)), Created: true}, nil
 }
+
+func (*fakeCluster) ConfirmKey(context.Context, string, string) bool { return false }
 
 func (*fakeCluster) EndRun(context.Context, string, string, ownership.RunFile, uint64) error {
 	return nil
@@ -189,6 +192,24 @@ func TestRunningEncoderRenewsItsRecord(t *testing.T) {
 		}
 		if cluster.record.Revision != 4 { // Two writes start the run.
 			t.Errorf("the record was written %d times in 30 hours, expected 4", cluster.record.Revision)
+		}
+	})
+}
+
+func TestRunningEncoderStoresItsRecordAgainAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, initSection := &fakeCluster{}, formatBox("moov", "A")
+		server := newTestServer(cluster)
+		server.putFile("init.mp4", initSection)
+		server.putFile("index0.m4s", formatBox("moof", "0"))
+		cluster.record = metadata.EncoderRecord{}
+		var latest atomic.Pointer[Service]
+		latest.Store(server.Service)
+		inheritProcessState(&latest)
+		server.putFile("index1.m4s", formatBox("moof", "1"))
+		synctest.Wait()
+		if actual := string(cluster.record.GetInitSection("init.mp4")); actual != initSection {
+			t.Errorf("the stored section is %q, expected %q", actual, initSection)
 		}
 	})
 }

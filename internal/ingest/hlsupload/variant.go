@@ -31,7 +31,7 @@ func (r *run) admitFile(ctx context.Context, f *file) (initSection []byte, err e
 			return nil, err
 		}
 	}
-	if initSection, err = r.loadInitSection(ctx, f); err == nil && f.rendition == "" && f.listing.playlist == "" {
+	if initSection, err = r.loadInitSection(ctx, f, f.rendition); err == nil && f.rendition == "" && f.listing.playlist == "" {
 		r.declareFirstFile(f, initSection)
 	}
 	return initSection, err
@@ -48,7 +48,10 @@ func (r *run) loadVariant(ctx context.Context, f *file) error {
 		r.refreshRecordFor(ctx, f)
 	}
 	if lacksVariant() && !f.isFirst {
-		r.recoverVariant(ctx, f)
+		// Only a missing section needs the window. The owner checks the variant.
+		if err := r.recoverVariant(ctx, f); err != nil && f.needsInitSection() && len(r.getRecord().InitSections) == 0 {
+			return err
+		}
 	}
 	if !lacksVariant() {
 		return nil

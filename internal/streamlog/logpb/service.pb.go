@@ -647,7 +647,9 @@ type DescribeRequest struct {
 	// Selects the rendition of list_segments.
 	Rendition string `protobuf:"bytes,6,opt,name=rendition,proto3" json:"rendition,omitempty"`
 	// The same as in SubmitRequest.
-	RelayTarget   string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
+	RelayTarget string `protobuf:"bytes,60,opt,name=relay_target,json=relayTarget,proto3" json:"relay_target,omitempty"`
+	// Unless empty, a stream key that the sender cannot verify.
+	Key           []byte `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *DescribeRequest) GetRelayTarget() string {
 	return ""
 }
 
+func (x *DescribeRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -760,7 +769,9 @@ type DescribeResponse struct {
 	// True if the server is the owner, and its entry in flight closes a segment of the rendition. The backup may have exposed that.
 	IsClosingSegment bool `protobuf:"varint,71,opt,name=is_closing_segment,json=isClosingSegment,proto3" json:"is_closing_segment,omitempty"`
 	// True if the server is a holder, and a broadcast runs.
-	IsLive        bool `protobuf:"varint,72,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	IsLive bool `protobuf:"varint,72,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// True if the server is the owner, and would save an upload with DescribeRequest.key.
+	IsKeyCurrent  bool `protobuf:"varint,73,opt,name=is_key_current,json=isKeyCurrent,proto3" json:"is_key_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +879,13 @@ func (x *DescribeResponse) GetIsClosingSegment() bool {
 func (x *DescribeResponse) GetIsLive() bool {
 	if x != nil {
 		return x.IsLive
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetIsKeyCurrent() bool {
+	if x != nil {
+		return x.IsKeyCurrent
 	}
 	return false
 }
@@ -1274,7 +1292,7 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"redirected\x121\n" +
 	"\aproblem\x18\x03 \x01(\v2\x17.bitlark.ingest.ProblemR\aproblem\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\x9e\x02\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedJ\x04\b\x06\x10\a\"\xb0\x02\n" +
 	"\x0fDescribeRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12#\n" +
 	"\rlist_segments\x18\x02 \x01(\bR\flistSegments\x12\x18\n" +
@@ -1284,7 +1302,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"saveRecord\x12%\n" +
 	"\x0erefused_number\x182 \x01(\x04R\rrefusedNumber\x12\x1c\n" +
 	"\trendition\x18\x06 \x01(\tR\trendition\x12!\n" +
-	"\frelay_target\x18< \x01(\tR\vrelayTarget\"\xab\x04\n" +
+	"\frelay_target\x18< \x01(\tR\vrelayTarget\x12\x10\n" +
+	"\x03key\x18\a \x01(\fR\x03key\"\xd1\x04\n" +
 	"\x10DescribeResponse\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.bitlark.ingest.RouteR\x05route\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12#\n" +
@@ -1298,7 +1317,8 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\n" +
 	"is_trusted\x18F \x01(\bR\tisTrusted\x12,\n" +
 	"\x12is_closing_segment\x18G \x01(\bR\x10isClosingSegment\x12\x17\n" +
-	"\ais_live\x18H \x01(\bR\x06isLive\x1a=\n" +
+	"\ais_live\x18H \x01(\bR\x06isLive\x12$\n" +
+	"\x0eis_key_current\x18I \x01(\bR\fisKeyCurrent\x1a=\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x14\x10\x15J\x04\b(\x10,\"\xb1\x01\n" +
