@@ -11,6 +11,7 @@ import (
 func TestNodeThatRunsAgainAnswersPipelinedUploads(t *testing.T) {
 	t.Parallel()
 	checkPipelinedUploads(t, "User-Agent: Lavf")
+	checkPipelinedUploads(t, "user-agent: Lavf")
 	checkPipelinedUploads(t, "User-Agent: studio\r\nIcy-MetaData: 1")
 }
 

@@ -100,8 +100,7 @@ func (s *Service) holdRequest(response *detachableResponse, cause string) {
 // mustAnswerEarly reports whether f may be a variant's first file, and ffmpeg withholds its playlist until the response, as it
 // does with -http_persistent. The other variants then follow only after that response too.
 func (r *run) mustAnswerEarly(request *http.Request, f *file) (mustAnswer bool) {
-	isFromFFmpeg := strings.HasPrefix(request.UserAgent(), "Lavf") || request.Header.Get("Icy-Metadata") != "" // See -http_user_agent.
-	if !isFromFFmpeg || strings.HasPrefix(f.pattern, "index%d") || (!f.isFirst && f.index%10 != 0) {
+	if !api.IsFromFFmpeg(request.Header) || strings.HasPrefix(f.pattern, "index%d") || (!f.isFirst && f.index%10 != 0) {
 		return false
 	}
 	r.readState(func() { mustAnswer = len(r.lastSaved) == 0 && r.record.Variant.FilePattern == "" })

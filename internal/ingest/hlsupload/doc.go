@@ -13,9 +13,9 @@
 //     metadata.RunID, so the owner refuses the files of a server that still assumes one variant.
 //   - A run that shows a reused name or an unplayable format is refused from then on, with the cause in that record.
 //
-// A run with one variant needs no playlist, and its broadcast declares no rendition. It is identified by the pattern of its file
-// names, while a rendition is identified by its playlist, or else by the prefix of its first file (unlisted.go). Only that
-// identification (variant.go, renditions.go) differs.
+// A run with one variant needs no playlist, and its broadcast declares no rendition. It is identified by its playlist, or else by
+// the pattern of its file names without their times. A rendition is identified by its playlist, or else by the prefix of its first
+// file (unlisted.go). Only that identification (variant.go, renditions.go) differs.
 //
 // All other state is local to a server, and affects only waits, durations and discontinuities. A timeout can
 // drop a file, but never attributes one.
@@ -33,6 +33,7 @@
 //   - Up to 192 files of a stream wait at a server, each for 15 s. If etcd or the holders are unavailable, a file then
 //     gets 503, and is held for up to 2 minutes in all: in 512 MiB for the server, of which one stream gets half, or in 128 MiB
 //     and 64 MiB if its key is neither verified nor signed. A held file counts only as bytes.
+//     A key that the stream's owner confirms needs no etcd (verification.go).
 //     Requests that have waited for their key continue in the order of their runs (keyqueue.go).
 //
 // # Other responses

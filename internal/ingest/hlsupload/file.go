@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,15 @@ func decodeFileName(name string) string {
 	return decoded.String()
 }
 
+// timePattern matches the usual fields of -strftime: a date with an optional time of day, or %s.
+var timePattern = regexp.MustCompile(`20\d\d\D?[01]\d\D?[0-3]\d(\D?[0-2]\d(\D?[0-5]\d){2})?|1\d{9}`)
+
+// maskTimes replaces the times before the final number of stem, which differ between the files of one variant.
+func maskTimes(stem string) string {
+	prefix := strings.TrimRight(stem, decimalDigits)
+	return timePattern.ReplaceAllLiteralString(prefix, "%T") + stem[len(prefix):]
+}
+
 // parseFileName leaves pattern empty unless digits precede the extension.
 func parseFileName(name string) fileName {
 	stem := getStem(name)
@@ -51,7 +61,7 @@ func parseFileName(name string) fileName {
 	if err != nil {
 		return fileName{name: name}
 	}
-	return fileName{name, prefix + "%d" + path.Ext(name), index}
+	return fileName{name, maskTimes(prefix) + "%d" + path.Ext(name), index}
 }
 
 // file is a complete segment file. Only its request uses it.
@@ -182,14 +192,14 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *deta
 // submitFile makes one attempt to save f.
 func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (ingest.Result, error) {
 	upload := f.upload
-	upload.Index, upload.UnusedIndexCount = f.index, f.listing.unusedIndexCount
-	upload.Run.RunID = r.getRunID(f.pattern)
 	var lastDuration time.Duration
 	r.readState(func() {
 		if lastSaved := r.lastSaved[f.rendition]; lastSaved == nil {
 			f.isFirst = f.isFirst || f.listing.isOnlyFile
-		} else if lastSaved.index+1+upload.UnusedIndexCount == f.index {
+		} else if lastSaved.index+1+f.listing.unusedIndexCount == f.index {
 			f.predecessor = lastSaved
+		} else if f.followsInTime(lastSaved) {
+			f.predecessor, f.listing.unusedIndexCount = lastSaved, f.index-lastSaved.index-1
 		}
 		lastDuration, upload.Run.FollowsInterruption = r.listings.lastDuration, r.interruptedIndex != nil && *r.interruptedIndex < f.index
 	})
@@ -199,6 +209,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	} else if initSection != nil {
 		upload.Body = slices.Concat(initSection, upload.Body)
 	}
+	upload.Index, upload.UnusedIndexCount, upload.Run.RunID = f.index, f.listing.unusedIndexCount, r.getRunID(f.pattern)
 	var gap time.Duration
 	if previous := f.predecessor; previous != nil && previous.timing.Duration != 0 && f.timing.Duration != 0 {
 		measuredGap, isContinuation := f.timing.MeasureGap(previous.timing)

@@ -57,7 +57,7 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 		case isEntry && line != "" && line[0] != '#':
 			previous := next.fileName
 			next.fileName, next.unusedIndexCount, isEntry = parseFileName(resolveName(name, line)), 0, false
-			if next.pattern == previous.pattern && next.index > previous.index {
+			if previous.pattern != "" && next.index > previous.index {
 				next.unusedIndexCount = next.index - previous.index - 1
 			}
 			parsed.files = append(parsed.files[max(len(parsed.files)+1-maxTicketCount, 0):], next)

@@ -43,7 +43,7 @@ func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.Enc
 			return variant.FilePrefix == other.FilePrefix
 		}
 		// Without a playlist, the final zeros of a name count as those of the number.
-		return strings.TrimRight(variant.FilePrefix, "0") == strings.TrimRight(other.FilePrefix, "0")
+		return strings.TrimRight(maskTimes(variant.FilePrefix), "0") == strings.TrimRight(maskTimes(other.FilePrefix), "0")
 	}
 	if index := slices.IndexFunc(known, isSame); index >= 0 {
 		return known[index].Name
@@ -96,7 +96,7 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	}
 	measureDistance := func(index uint64) int64 { return max(int64(index)-newest, newest-int64(index)) }
 	for _, variant := range variants {
-		digits, hasPrefix := strings.CutPrefix(getStem(name), variant.FilePrefix)
+		digits, hasPrefix := strings.CutPrefix(maskTimes(getStem(name)), maskTimes(variant.FilePrefix))
 		number, err := strconv.ParseUint(digits, 10, 62)
 		switch {
 		case !hasPrefix || variant.FilePrefix == "" || err != nil || (found && variant.Name == matched.Name):

@@ -17,6 +17,8 @@ const (
 	minVariantSkipCount = 5
 	// minTimestampIndex is below each name of -strftime with %s, whose index rises by one each second.
 	minTimestampIndex = 1e9
+	// maxFrameGap covers the error in the duration of a file's last frame, and no lost file.
+	maxFrameGap = 100 * time.Millisecond
 )
 
 // checkSkippedIndexes refuses the unlisted file f if it skips many indexes after the run's newest segment, unless its timestamps
@@ -49,6 +51,18 @@ func (r *run) checkSkippedIndexes(ctx context.Context, f *file) error {
 		return nil
 	}
 	return newUnlistedProblem(f.name)
+}
+
+// followsInTime reports whether the index of f is a time, and its media begins at the end of previous. No file lies between them then,
+// which otherwise only a playlist with both shows.
+func (f *file) followsInTime(previous *file) bool {
+	if f.rendition != "" || f.listing.position > 0 || min(f.timing.Duration, previous.timing.Duration) == 0 {
+		return false
+	}
+	// v0 and v1 with the same time are minTimestampIndex or more apart.
+	isLaterTime := previous.index >= minTimestampIndex && f.index > previous.index && f.index-previous.index < minTimestampIndex
+	gap, isContinuation := f.timing.MeasureGap(previous.timing)
+	return isLaterTime && isContinuation && gap < maxFrameGap
 }
 
 // isSuccessorAfterDigit reports whether index follows previous in names whose prefix ends in a digit, as cam110.ts follows cam19.ts.

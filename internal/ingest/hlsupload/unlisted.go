@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"bitlark.example/bitlark/internal/api"
@@ -36,7 +37,7 @@ func (g *firstFiles) addFile(f *file) {
 	stems, checksum := append(slices.Clone(g.stems), getStem(f.name)), crc32.ChecksumIEEE(f.upload.Body)
 	g.isComplete = 2*media.MeasureDistance(g.timing.Start, f.timing.Start) >= min(g.timing.Duration, f.timing.Duration) ||
 		slices.Contains(g.checksums, checksum) || findSharedNumber(stems) == "" || len(stems) > segment.MaxRenditionCount ||
-		slices.Contains(stems, findSharedNumber(stems)) // A name without a prefix shows no variant.
+		(len(stems) > 1 && slices.Contains(stems, findSharedNumber(stems))) // A name without a prefix shows no variant.
 	if !g.isComplete {
 		g.stems, g.checksums = stems, append(g.checksums, checksum)
 	}
@@ -51,7 +52,13 @@ func findSharedNumber(stems []string) string {
 			shared = shared[1:]
 		}
 	}
-	if !isWhole && strings.HasSuffix(shared, "0") { // The default start number, as in cam110 and cam210.
+	// %v numbers unnamed variants from 0, as in out_010 and out_110 with -start_number 10.
+	isNumbered := slices.ContainsFunc(stems, func(stem string) bool {
+		prefix, isFirst := strings.CutSuffix(stem, "0"+shared)
+		return isFirst && slices.Contains(stems, prefix+"1"+shared)
+	})
+	isTime := len(shared) >= len(strconv.Itoa(minTimestampIndex))             // -hls_start_number_source
+	if !isWhole && !isNumbered && !isTime && strings.HasSuffix(shared, "0") { // The default start number, as in cam110 and cam210.
 		return shared[len(strings.TrimRight(shared, "0")):]
 	}
 	return shared
@@ -77,8 +84,8 @@ func (r *run) declareFirstFile(f *file, initSection []byte) {
 	}
 }
 
-// assignInitSections gives each variant the only section that is in its directory, or whose name ends like its own. It reports
-// whether each has got another. The number in init_1.mp4 is a position in -var_stream_map, which names need not show.
+// assignInitSections gives each variant the only section that is in its directory, or whose name ends in the same word or number. It
+// reports whether each has got another. The number in init_1.mp4 is a position in -var_stream_map, which names need not show.
 func assignInitSections(variants []metadata.EncoderRendition, sectionNames []string) bool {
 	getLastWord := func(name string) string {
 		name = strings.TrimRight(name, "_-.")
@@ -87,6 +94,10 @@ func assignInitSections(variants []metadata.EncoderRendition, sectionNames []str
 	for _, isSectionOf := range []func(section, prefix string) bool{
 		func(section, prefix string) bool { return path.Dir(section) == path.Dir(prefix) },
 		func(section, prefix string) bool { return getLastWord(getStem(section)) == getLastWord(prefix) },
+		func(section, prefix string) bool {
+			prefix = strings.TrimRight(prefix, "_-./")
+			return getLastWord(getStem(section)) == prefix[len(strings.TrimRight(prefix, decimalDigits)):]
+		},
 	} {
 		assigned := make(map[string]bool)
 		for index, variant := range variants {

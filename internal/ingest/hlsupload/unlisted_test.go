@@ -36,6 +36,11 @@ func TestFirstFilesShowTheirVariants(t *testing.T) {
 		{"v00.ts v10.ts v20.ts", 20 * time.Millisecond, "v0=v0 v1=v1 v2=v2"},
 		{"high10.ts low10.ts", 0, "high=high low=low"},
 		{"cam110.ts cam210.ts", 0, "cam11=cam11 cam21=cam21"},
+		{"00.ts 10.ts", 0, "0=0 1=1"},
+		{"7200.ts 3600.ts", 0, "72=72 36=36"},
+		{"out_010.ts out_110.ts out_210.ts", 0, "out_0=out_0 out_1=out_1 out_2=out_2"},
+		{"cam11800000000.ts cam21800000000.ts", 0, "cam1=cam1 cam2=cam2"},
+		{"0.ts 10.ts", 0, "="},
 		{"v05.ts v15.ts", 0, "v0=v0 v1=v1"},
 		{"high/index0.ts low/index0.ts", 0, "high=high/index low=low/index"},
 		{"high_000.ts low_000.ts", 0, "high=high_ low=low_"},
@@ -57,6 +62,9 @@ func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
 		{"stream_00.m4s stream_10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
 		{"high0.m4s low0.m4s", "init_low.mp4 init_high.mp4", "init_high.mp4 init_low.mp4"},
 		{"high/0.m4s low/0.m4s", "low/init_0.mp4 high/init_1.mp4", "high/init_1.mp4 low/init_0.mp4"},
+		{"v00.m4s v10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
+		{"10.m4s 00.m4s", "init_0.mp4 init_1.mp4", "init_1.mp4 init_0.mp4"},
+		{"cam10.m4s cam20.m4s", "init_0.mp4 init_1.mp4", ""},
 		{"cam_10.m4s cam_20.m4s", "init_0.mp4 init_1.mp4", ""},
 	} {
 		var actual []string

@@ -12,7 +12,7 @@ import (
 )
 
 func newVariantProblem(fileName string) error {
-	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in their final number (no -strftime), "+
+	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in a date and their final number, "+
 		"or a playlist for each variant", fileName)
 }
 
@@ -60,8 +60,14 @@ func (r *run) loadVariant(ctx context.Context, f *file) error {
 }
 
 // checkOnlyVariant returns the reason why f is no file of the only variant of record, or nil.
+// It gives f the variant's pattern if the variant's playlist has f.
 func (r *run) checkOnlyVariant(ctx context.Context, record metadata.EncoderRecord, f *file) error {
-	switch variant := record.Variant; {
+	variant := record.Variant
+	isListed := f.listing.playlist != "" && f.listing.playlist == variant.Playlist
+	if isListed || f.pattern == maskTimes(variant.FilePattern) { // An earlier release has stored the times.
+		f.pattern = variant.FilePattern
+	}
+	switch {
 	case record.HasRenditions():
 		return errHasRenditions
 	case f.pattern != variant.FilePattern, f.listing.playlist != "" && variant.Playlist != "" && f.listing.playlist != variant.Playlist:

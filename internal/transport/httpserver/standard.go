@@ -1,16 +1,20 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/textproto"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"bitlark.example/bitlark/internal/api"
 )
 
 // pipelineTimeout is how long a stopping server waits for the next request that ffmpeg has already sent.
@@ -91,11 +95,12 @@ func newStandardServer(s *server, address net.Addr, adoptedCount prometheus.Coun
 // mayPipelineUploads reports whether input begins with an upload that comes directly from ffmpeg. With -http_persistent, ffmpeg
 // sends its next files without reading a response, and repeats none, so "Connection: close" would lose them. A proxy does not.
 func mayPipelineUploads(input []byte) bool {
-	header, _, _ := bytes.Cut(input, []byte("\r\n\r\n"))
-	isUpload := bytes.HasPrefix(header, []byte("PUT ")) || bytes.HasPrefix(header, []byte("POST "))
-	// -http_user_agent replaces only the first of these headers.
-	isFromFFmpeg := bytes.Contains(header, []byte("\nUser-Agent: Lavf")) || bytes.Contains(header, []byte("\nIcy-MetaData:"))
-	return isUpload && isFromFFmpeg && !bytes.Contains(bytes.ToLower(header), []byte("\nx-forwarded-for:"))
+	if !bytes.HasPrefix(input, []byte("PUT ")) && !bytes.HasPrefix(input, []byte("POST ")) {
+		return false
+	}
+	_, fields, _ := bytes.Cut(input, []byte("\n"))
+	header, _ := textproto.NewReader(bufio.NewReader(bytes.NewReader(fields))).ReadMIMEHeader() // A truncated header has its first fields.
+	return api.IsFromFFmpeg(http.Header(header)) && header.Get("X-Forwarded-For") == ""
 }
 
 // measureHeader returns the size of the request line and the headers, with one space after each colon.

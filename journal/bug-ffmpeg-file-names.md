@@ -1,0 +1,32 @@
+# ffmpeg's file names were taken for other variants, or for one
+
+**Found by** an independent, model-run test of publishers, with ffmpeg 5.1 and 9 and no fault.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `%v.m3u8` with `-hls_playlist_type vod` mixed two variants, and the run was then refused | `00.ts` alone counted as a name without a prefix | That needs two names |
+| `out_%v.m3u8` with `vod` and `-start_number 10` saved ten files | `out_01` counted as the prefix | If `0` and `1` precede the shared digits, or those have the length of a time, all are the number |
+| `v%v.m3u8` with `vod` and fMP4 saved one file | `init_0.mp4` matched only a whole word | It also matches the prefix's final number |
+| `file-%Y%m%d%H%M%S-%%04d.ts` saved one file | Each file had another pattern | A file in the variant's playlist is the variant's. Patterns omit dates, for files without a playlist |
+| `%s.ts` with `vod` or `-hls_list_size 1` had false discontinuities | Only a playlist with both files showed that no file lay between | So do timestamps that continue those of the server's last file |
+
+**Result.** With ffmpeg 9, 17 of 18 combinations of these options saved 13 of 13 files without a discontinuity. The other is below.
+
+**Tests.** `TestFileNamesWithATimeAreSavedWithoutDiscontinuities`, `TestVariantsWithoutPlaylistsKeepAllFiles`, `TestFirstFilesShowTheirVariants`, `TestSectionsAreAssignedOnlyByTheirNames`.
+
+## What remains
+
+Both cases need `vod`, whose playlists arrive only at the end. The options are judged by reasoning, and none was built.
+
+**A time of day without a date.** `120002-1.ts` follows `120000-0.ts`, but `200000-1.ts` can be another variant than `100000-0.ts`. Omitting such numbers would mix variants that are named after their bitrates.
+
+**Named fMP4 variants.** Nothing names the section of `high0.m4s` among `init_0.mp4` and `init_1.mp4`.
+
+| Option | Why not |
+|---|---|
+| The order of arrival | Each request has its own connection, and a small section overtakes a large fragment |
+| The tracks | Two sizes of one video have the same tracks, and a slice header has no picture size |
+| The larger fragment gets the larger picture | A guess, whose failure saves undecodable segments without any error |
+| Hold the files for the final playlist | A live run outlasts any memory |
+
+A name that ends in a number is taken for its position, as `cam_1` already was. So `name:q1` before `name:q0` exchanges the sections, where it got 400 before. Its requests have the names of those of `q%v.m3u8`, which is the usual form.
