@@ -28,8 +28,6 @@ func TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause(t *testing.T) {
 		// In options, RUN is the URL of the run, FMP4 selects that format, and ~ is a space within an argument.
 		options, playlist, expectedCause string
 		savesNothing                     bool
-		// savesPart is true if the accepted files need not have all video frames.
-		savesPart bool
 	}{
 		"unnamed":        {playlist: "index.m3u8", expectedCause: `/ingest/unnamed/KEY/\$\(date \+%s%N\)/index.m3u8`, savesNothing: true},
 		"flags":          {options: "-hls_list_size 1 -hls_flags temp_file+delete_segments+append_list+discont_start+program_date_time+round_durations+independent_segments"},
@@ -38,7 +36,7 @@ func TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause(t *testing.T) {
 		"epoch":          {options: "-hls_start_number_source epoch_us"},
 		"digit":          {options: "-start_number 9", playlist: "1/cam1.m3u8"},
 		"strftime":       {options: "-strftime 1 -hls_segment_filename RUN/part-%s.ts"},
-		"indexed-time":   {options: "-strftime 1 -hls_flags second_level_segment_index -hls_segment_filename RUN/%s-%%d.ts", expectedCause: "final number", savesPart: true},
+		"indexed-time":   {options: "-strftime 1 -hls_flags second_level_segment_index -hls_segment_filename RUN/%s-%%d.ts"},
 		"base-url":       {options: "-hls_base_url http://cdn.example/x_ -hls_segment_filename RUN/%03d.ts"},
 		"persistent":     {options: "-http_persistent 1 -method POST"},
 		"resend":         {options: "FMP4 -hls_fmp4_init_resend 1"},
@@ -98,7 +96,7 @@ func TestEveryFFmpegOutputPlaysOrIsRefusedWithItsCause(t *testing.T) {
 				}
 				saved = append(saved, content)
 			}
-			if !testCase.savesNothing && !testCase.savesPart {
+			if !testCase.savesNothing {
 				checkConsecutiveFrames(t, mediatest.DecodeFrames(t, bytes.Join(saved, nil)), sourceFrames, len(sourceFrames))
 			}
 		})
