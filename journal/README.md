@@ -265,9 +265,12 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-distant-etcd](bug-ffmpeg-distant-etcd.md): ffmpeg lost the first files of each run far from etcd's leader
 - [bug-ffmpeg-false-rate-refusal](bug-ffmpeg-false-rate-refusal.md): An ffmpeg run that started during a fence got 429
 - [bug-ffmpeg-fast-runs](bug-ffmpeg-fast-runs.md): Fast ffmpeg runs lost files
+- [bug-ffmpeg-file-names](bug-ffmpeg-file-names.md): ffmpeg's file names were taken for other variants, or for one
 - [bug-ffmpeg-files-lost-in-an-etcd-outage](bug-ffmpeg-files-lost-in-an-etcd-outage.md): ffmpeg's files were lost around an etcd outage
 - [bug-ffmpeg-fragment-predates-own-run](bug-ffmpeg-fragment-predates-own-run.md): An unnamed fMP4 run's own fragments got 409 after a clock step or a stall
+- [bug-ffmpeg-key-unknown-at-next-server](bug-ffmpeg-key-unknown-at-next-server.md): Without etcd, an ffmpeg run stopped when its forwarding server failed
 - [bug-ffmpeg-late-named-file](bug-ffmpeg-late-named-file.md): A very late file stopped a named ffmpeg run
+- [bug-ffmpeg-persistent-https-loses-its-end](bug-ffmpeg-persistent-https-loses-its-end.md): With HTTPS and `-http_persistent 1`, ffmpeg loses its last file
 - [bug-ffmpeg-recent-input](bug-ffmpeg-recent-input.md): An unnamed restart got a killed run's section
 - [bug-ffmpeg-record-after-restore](bug-ffmpeg-record-after-restore.md): After a restore, an unnamed fMP4 run got an older run's section
 - [bug-ffmpeg-restart-behind-paused-proxy](bug-ffmpeg-restart-behind-paused-proxy.md): An unnamed fMP4 run that restarted behind a paused proxy got the killed run's section, or was rejected
@@ -276,6 +279,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-section-displaced-by-unverified-uploads](bug-ffmpeg-section-displaced-by-unverified-uploads.md): Uploads with unchecked keys displaced a waiting init.mp4
 - [bug-ffmpeg-section-lost-at-restore](bug-ffmpeg-section-lost-at-restore.md): An fMP4 run that started during a fence saved nothing after the restore
 - [bug-ffmpeg-two-encoders](bug-ffmpeg-two-encoders.md): Two ffmpeg processes with one key took each other's place
+- [bug-ffmpeg-variants-stop-after-restore](bug-ffmpeg-variants-stop-after-restore.md): After a restore and a crash of servers, fMP4 variants saved nothing more
 - [bug-ffmpeg-variants-were-discarded](bug-ffmpeg-variants-were-discarded.md): Variants were discarded while ffmpeg reported success
 - [bug-ffmpeg-waiting-fragment](bug-ffmpeg-waiting-fragment.md): Waiting fragments of a killed fMP4 run were saved in the next run
 - [bug-final-answers-without-evidence](bug-final-answers-without-evidence.md): Final answers rested on a cache, or on a pair that may be superseded
