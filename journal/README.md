@@ -311,6 +311,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ingress-replaces-own-broadcast](bug-ingress-replaces-own-broadcast.md): The ingress took its own next broadcast for another encoder
 - [bug-ingress-spins-after-interruption](bug-ingress-spins-after-interruption.md): A connection of the ingress spun forever after both holders hung
 - [bug-initial-window-replaces-route](bug-initial-window-replaces-route.md): The script for the initial window deleted a default route
+- [bug-interim-copy-never-repaired](bug-interim-copy-never-repaired.md): A window that survived only as an interim copy stayed on one server
 - [bug-interleaved-runs-move-segment-ends](bug-interleaved-runs-move-segment-ends.md): Tracks that arrived in runs got wrong segment durations
 - [bug-join-gets-previous-segment](bug-join-gets-previous-segment.md): A join could get the previous segment
 - [bug-jump-discontinuity](bug-jump-discontinuity.md): A jump of the numbers had no HLS discontinuity
@@ -432,6 +433,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-second-start-skips-takedown-recovery](bug-second-start-skips-takedown-recovery.md): A second start skipped the takedown recovery
 - [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
 - [bug-short-calls-lose-bodies](bug-short-calls-lose-bodies.md): A Go viewer with short calls got no segment
+- [bug-slow-disk-alert](bug-slow-disk-alert.md): `BitlarkDiskSlow` fired at 150 ms
 - [bug-slow-etcd-started-no-broadcast](bug-slow-etcd-started-no-broadcast.md): No broadcast started if each call to etcd took over 3 s
 - [bug-slow-inbound-link](bug-slow-inbound-link.md): A server with a slow inbound link refused its viewers
 - [bug-slow-ramp-up-of-repair](bug-slow-ramp-up-of-repair.md): A window of 39 s took 68 s to repair at a round trip of 600 ms
@@ -472,6 +474,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-unit-start-without-payload](bug-unit-start-without-payload.md): GStreamer's constant-bitrate MPEG-TS had false losses
 - [bug-unknown-region](bug-unknown-region.md): An unknown region blocked a drain and passed the admission hold
 - [bug-unreadable-disk-keeps-streams](bug-unreadable-disk-keeps-streams.md): A disk that failed reads kept its streams
+- [bug-unrepaired-count](bug-unrepaired-count.md): The unrepaired count was 0 with one copy, and positive with two
 - [bug-untraced-observations](bug-untraced-observations.md): Faults that were seen and never traced
 - [bug-untrue-admin-answers](bug-untrue-admin-answers.md): Three admin answers were untrue
 - [bug-unusable-certificates](bug-unusable-certificates.md): Unusable certificates were taken into use, and got redirects

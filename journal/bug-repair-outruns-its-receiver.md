@@ -24,6 +24,24 @@ On processes with the slow disks and a draft that always doubled, all 960 upload
 With the links of 100 Mbit/s, no upload was lost, and 17 acknowledgements instead of 62 took over 2 s. 52 segments still had one copy after 62 s, and none after 75 s: one server received four windows beside the saves of six streams.
 An earlier run with a slower delay line in the harness lost uploads long before its fault, and is not counted.
 
-**Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stays near 30, because one segment delays the pings. Its repair takes 76 s instead of 24 s (`TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity`, an expected failure).
+**Cost.** The simulated repair on the link takes 25.2 s instead of 24.1 s. A simulated link of 100 Mbit/s that declares 30 stayed near 30, and its repair took 76 s instead of 24 s. The last section has the fix.
 
 **Remainders.** Placement ignored load, so one receiver could need over 60 s. That is [fixed](bug-rolling-restart-concentrates-streams.md). A link whose queue is under 25 ms shows no congestion, and the rate then grows until the sources limit it.
+
+## A link that declares too little
+
+**Cause.** A tick sent its fetches before its pings. Each pong then waited behind that tick's segments, which looked like a standing queue. **Fix.** During a repair, a tick sends its pings first.
+
+Simulated, with 300 MB in segments of 750 kB. Each cell has the repair's time in seconds, and the longest queue in milliseconds.
+
+| Link, and declared share | Link time | Before | Allow the delay of one segment | **Pings first** | Both |
+|---|---|---|---|---|---|
+| 100 Mbit/s, 30% | 24 | 76, 240 | 53, 240 | 31, 340 | 31, 460 |
+| 100 Mbit/s, 90% | 24 | 25, 320 | 24, 440 | 24, 340 | 24, 760 |
+| 48 Mbit/s, 30% | 50 | 129, 500 | 76, 625 | 72, 625 | 65, 725 |
+| 240 Mbit/s, 10% | 10 | 75, 100 | 28, 125 | 18, 225 | 18, 225 |
+| 24 Mbit/s, 90% | 100 | 110, 1,190 | 100, 1,250 | 100, 1,440 | 100, 1,440 |
+
+**Cost.** The longest queue grows by up to 250 ms. A link of 24 Mbit/s that declares 30% or less still needs over 180 s, because one segment there takes 250 ms. No real link was measured.
+
+**Test.** `TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity`.

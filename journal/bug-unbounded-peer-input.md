@@ -15,3 +15,6 @@
 **Cost.** By reading: a peer that returns after 8 s or more, and neither dials nor registers in etcd, is noticed up to 1 s later. A message above 4 MiB is copied up to three times.
 
 **Not changed.** Ballots of forced failovers and takedowns are still never deleted. A voter cannot tell that a stream is retired, and forgetting a closed epoch would let it vote for that pair. The Go viewer still allocates a declared length of up to 256 MiB at once, because its resume keeps a part of that buffer.
+
+Both were reviewed again, and stay. A partitioned pair can ask for its votes after any time, also once its stream has retired, so only the end of its processes would free a ballot.
+Each is one small entry for a stream name, however often that stream fails over or is taken down, and etcd keeps a record for each such name too.

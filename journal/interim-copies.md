@@ -17,7 +17,9 @@ Readers find the copy by the hints of a restore. Those need etcd, but without et
 **Simulated.** After the loss of the owner, the backup or a disk in a fence, a restart of the survivor, or the loss of the first copy, two servers have the window within 60 s; before, one had.
 With the transport, all 40 segments were read after the loss of one holder and then the other during an outage. On real processes the copy of about 20 small segments was complete after 16.7 s (one run).
 
-**Cost.** About 240 lines. The copy has 45 s instead of 60. The metrics still count the window as unrepaired. A read that no holder answers lists the hints in each further round.
+**Cost.** About 240 lines. The copy has 45 s instead of 60. The metrics counted the window as unrepaired, which is [fixed](bug-unrepaired-count.md). A read that no holder answers lists the hints in each further round.
+
+At first [nothing repaired that copy](bug-interim-copy-never-repaired.md).
 
 ## The copy had no rate
 

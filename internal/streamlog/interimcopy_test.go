@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -26,5 +27,34 @@ func TestWindowOutlastsTheLossOfOneHolderAfterTheOtherDuringAMetadataOutage(t *t
 				}
 			}
 		}
+	})
+}
+
+func TestDrainOfTheOnlyInterimCopyHandsItOver(t *testing.T) {
+	const segmentCount = 10
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 8)
+		c.servers[0].publishSegments(t, 0, segmentCount-1)
+		owner, backup := c.getHolders()
+		c.metadata.setDownSince(time.Now())
+		backup.stop()
+		time.Sleep(40 * time.Second)
+		owner.stop()
+		c.metadata.setDownSince(time.Time{})
+		running := slices.DeleteFunc(slices.Clone(c.servers), func(s *testServer) bool { return s == owner || s == backup })
+		interim := running[slices.IndexFunc(running, func(s *testServer) bool { return s.getSummary().EntryCount > 0 })]
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := interim.DrainStreams(ctx); err != nil {
+			t.Fatal(err)
+		}
+		interim.stop()
+		owner, backup = c.getHolders()
+		for _, holder := range []*testServer{owner, backup} {
+			if actual := holder.getSummary().EntryCount; actual != segmentCount {
+				t.Errorf("%s stores %d segments after the drain, expected %d", holder.options.Self.ID, actual, segmentCount)
+			}
+		}
+		owner.expectSegment(t, 0)
 	})
 }

@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer, getSummary func() ownership.Su
 		func(summary ownership.Summary) int { return summary.AssignmentCount })
 	addGauge("bitlark_ingest_stored_segments", "Log entries that this server stores. An entry is a whole segment, or some of its parts.",
 		func(summary ownership.Summary) int { return summary.EntryCount })
-	addGauge("bitlark_ingest_unrepaired_segments", "Log entries of the window that this server lacks, or holds while its partner is lost.",
+	addGauge("bitlark_ingest_unrepaired_segments", "Log entries of the window that this server lacks, or stores without a second copy.",
 		func(summary ownership.Summary) int { return summary.UnrepairedCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bitlark_ingest_repair_age_seconds", Help: "Longest time for which one stream has had unrepaired segments on this server."},

@@ -2404,7 +2404,9 @@ type CopyOffer struct {
 	// Of the sender's record.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Ascending.
-	Runs          []*EntryRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*EntryRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// True if the sender has the entries as an interim copy. Its epoch is then irrelevant.
+	IsCopy        bool `protobuf:"varint,3,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2453,13 @@ func (x *CopyOffer) GetRuns() []*EntryRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *CopyOffer) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // EntryRun has the positions first to last, inclusive, of one epoch.
@@ -2516,7 +2525,9 @@ func (x *EntryRun) GetLast() uint64 {
 
 // CopyAccept answers a CopyOffer if the sender can store entries.
 type CopyAccept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of offered entries that the sender has intact, or knows to have expired.
+	StoredCount   uint64 `protobuf:"varint,1,opt,name=stored_count,json=storedCount,proto3" json:"stored_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2549,6 +2560,13 @@ func (x *CopyAccept) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CopyAccept.ProtoReflect.Descriptor instead.
 func (*CopyAccept) Descriptor() ([]byte, []int) {
 	return file_internal_streamlog_logpb_messages_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CopyAccept) GetStoredCount() uint64 {
+	if x != nil {
+		return x.StoredCount
+	}
+	return 0
 }
 
 type Fetched struct {
@@ -2988,16 +3006,18 @@ const file_internal_streamlog_logpb_messages_proto_rawDesc = "" +
 	"needed_bps\x18\n" +
 	" \x01(\x03R\tneededBps\x12)\n" +
 	"\x10connection_index\x18\v \x01(\rR\x0fconnectionIndex\x12!\n" +
-	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"O\n" +
+	"\frequired_bps\x18\f \x01(\x03R\vrequiredBps\"h\n" +
 	"\tCopyOffer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
-	"\x04runs\x18\x02 \x03(\v2\x18.bitlark.ingest.EntryRunR\x04runs\"J\n" +
+	"\x04runs\x18\x02 \x03(\v2\x18.bitlark.ingest.EntryRunR\x04runs\x12\x17\n" +
+	"\ais_copy\x18\x03 \x01(\bR\x06isCopy\"J\n" +
 	"\bEntryRun\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x04R\x04last\"\f\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"/\n" +
 	"\n" +
-	"CopyAccept\"\x86\x02\n" +
+	"CopyAccept\x12!\n" +
+	"\fstored_count\x18\x01 \x01(\x04R\vstoredCount\"\x86\x02\n" +
 	"\aFetched\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x121\n" +
 	"\asegment\x18\x02 \x01(\v2\x17.bitlark.ingest.SegmentR\asegment\x12\x1b\n" +

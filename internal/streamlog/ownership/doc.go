@@ -179,7 +179,9 @@
 //   - Repair fetches the entries that a holder lacks or cannot read from its partner or a former holder, newest first,
 //     with a reserved share of the source's link. It yields to saves at the receiver (repairwrites.go, incomingbudget.go).
 //   - An interim copy replaces the repair if no epoch has replaced a lost holder for interimCopyDelay, as without etcd.
-//     Another server fetches the saved entries, and readers find it by windows/.
+//     Another server fetches the saved entries, and readers find it by windows/. It offers them to the holders, which
+//     fetch what no repair supplies, also in an unresolved range. If its source and both holders are lost, it makes a further copy.
+//     So does a former holder, while the lost holders cannot be replaced.
 //   - A drain ends once both holders of every stream list every entry of this server, and it is no unreported holder of
 //     a range.
 //

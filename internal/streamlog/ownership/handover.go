@@ -16,6 +16,8 @@ type Handover struct {
 	Route *logpb.Route
 	// Positions are the saved entries that this server stores.
 	Positions []uint64
+	// IsInUnresolvedRange is true if one of Positions is in an unresolved range, of which a holder counts nothing as missing.
+	IsInUnresolvedRange bool
 	// IsUnrecorded is true if Positions are from ListUnrecorded. Those go to the servers of RankRetainers, and Route is nil.
 	IsUnrecorded bool
 }
@@ -28,7 +30,8 @@ func (h Handover) IsStoredBy(holder *logpb.DescribeResponse) bool {
 		return false
 	}
 	stored := positionRanges(holder.StoredRanges)
-	return holder.MissingCount == 0 || !slices.ContainsFunc(h.Positions, func(position uint64) bool {
+	isComplete := holder.MissingCount == 0 && (!h.IsInUnresolvedRange || !holder.HasUnresolvedRange)
+	return isComplete || !slices.ContainsFunc(h.Positions, func(position uint64) bool {
 		return !stored.containsPosition(position)
 	})
 }
@@ -49,9 +52,12 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 		case s.dependsOnThisServer(hasSegments):
 			handovers = append(handovers, Handover{Stream: s.name})
 		case hasSegments && !s.isUnassigned():
-			handovers = append(handovers, Handover{
-				Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition)),
+			handover := Handover{Stream: s.name, Route: logpb.EncodeRoute(s.record), Positions: slices.Collect(maps.Keys(s.window.byPosition))}
+			handover.IsInUnresolvedRange = slices.ContainsFunc(handover.Positions, func(position uint64) bool {
+				closed, _ := s.record.FindRange(position)
+				return closed.Unresolved
 			})
+			handovers = append(handovers, handover)
 		}
 	}
 	for name, headers := range n.ListUnrecorded(isRemoved) {
@@ -78,8 +84,8 @@ func (s *stream) dependsOnThisServer(hasSegments bool) bool {
 		if s.isUnresolvable(r) {
 			return false
 		}
-		for key := range s.window.entries {
-			if key.epoch == r.Epoch && key.position >= r.First {
+		for key, stored := range s.window.entries {
+			if key.epoch == r.Epoch && key.position >= r.First && !stored.saved { // The holders fetch a saved one after its offer.
 				return true
 			}
 		}

@@ -166,6 +166,9 @@ func (n *Node) HandleTick(now time.Time) {
 	n.refillBudgets()
 	n.refillIncomingBudget()
 	n.planSlowReplacement()
+	if n.incoming.isFetching { // A pong behind the fetches of this tick would look like a standing queue.
+		n.sendPings()
+	}
 	for _, s := range n.streams {
 		s.advanceUnlessSteady()
 	}
@@ -243,7 +246,7 @@ func (n *Node) dispatchMessage(from cluster.NodeID, message *logpb.Message, payl
 	case *logpb.Message_CopyOffer:
 		s.interimCopy.handleOffer(from, kind.CopyOffer)
 	case *logpb.Message_CopyAccept:
-		s.interimSource.handleAccept(from)
+		s.interimSource.handleAccept(from, kind.CopyAccept)
 	}
 	return s
 }

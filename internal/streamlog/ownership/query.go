@@ -202,8 +202,7 @@ type Summary struct {
 	EntryCount    int
 	// AssignmentCount is the number of epochs whose newest assignment the server keeps.
 	AssignmentCount int
-	// UnrepairedCount is the number of segments that the server lacks, or holds while its partner
-	// has failed.
+	// UnrepairedCount is the number of segments that the server lacks, or stores without a second copy that it knows of.
 	UnrepairedCount int
 	// RepairAge is the longest time for which one stream has contributed to UnrepairedCount.
 	RepairAge time.Duration
@@ -231,10 +230,10 @@ func (n *Node) GetSummary() Summary {
 			summary.UnrepairedCount += missingCount
 			summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.repair.startedAt))
 		}
-		if s.role != roleNone && s.detector.hasPartnerFailed() {
-			summary.UnrepairedCount += len(s.window.byPosition)
-			if s.coordinator.transition != nil {
-				summary.RepairAge = max(summary.RepairAge, n.now.Sub(s.coordinator.transition.startedAt))
+		if singleCount := s.interimSource.countSingleCopies(); singleCount > 0 {
+			summary.UnrepairedCount += singleCount
+			if since := s.interimSource.unpairedSince; !since.IsZero() {
+				summary.RepairAge = max(summary.RepairAge, n.now.Sub(since))
 			}
 		}
 		switch s.role {

@@ -12,7 +12,6 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -159,10 +158,13 @@ func TestRepairFillsTheReceiversDiskOrLinkAndDelaysNoSave(t *testing.T) {
 }
 
 func TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity(t *testing.T) {
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		r := &repairReceiver{disk: fifoDevice{bytesPerSecond: 1e9}, link: fifoDevice{bytesPerSecond: 12.5e6}, syncTime: time.Millisecond}
-		if duration := r.runRepair(t, 30e6); duration > time.Minute {
-			t.Errorf("repair took %v on a link that needs 24 s, expected at most 60 s", duration)
-		}
-	})
+	r := &repairReceiver{disk: fifoDevice{bytesPerSecond: 1e9}, link: fifoDevice{bytesPerSecond: 12.5e6}, syncTime: time.Millisecond}
+	duration := r.runRepair(t, 30e6)
+	t.Logf("repair in %v, queue of %v", duration, r.link.maxDelay)
+	if duration > 36*time.Second {
+		t.Errorf("repair took %v on a link that needs 24 s, expected at most 36 s", duration)
+	}
+	if r.link.maxDelay > time.Second {
+		t.Errorf("longest queue = %v, expected at most 1 s", r.link.maxDelay)
+	}
 }

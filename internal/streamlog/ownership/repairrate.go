@@ -87,8 +87,8 @@ func (n *Node) updateRepairRates() {
 		p.repairRates.windowBytes, p.repairRates.missingBytes = 0, 0
 	}
 	for _, s := range n.streams {
+		s.interimCopy.addRepairRates()
 		if s.role == roleNone {
-			s.interimCopy.addRepairRates()
 			continue
 		}
 		missingCount := s.repair.countFetchable()

@@ -223,6 +223,7 @@ func (s *stream) enterEpoch(previous metadata.StreamRecord) {
 	s.recoverer.enterEpoch(previous)
 	s.participant.enterEpoch()
 	s.interimSource.enterEpoch()
+	s.interimCopy.enterEpoch()
 	s.window.enterEpoch(previous)
 	s.repair.outdated, s.access.recheckAt = true, time.Time{}
 	s.activity.restartIdleTimers(previous, previousRole)

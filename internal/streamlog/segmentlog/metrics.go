@@ -26,7 +26,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "bitlark_segmentlog_damaged_records_total", Help: "Damaged or incomplete records found."}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "bitlark_segmentlog_commit_seconds", Help: "Time to write and sync one batch.",
-			Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8)}),
+			// The threshold of BitlarkDiskSlow must be a bound, because a quantile is interpolated within its bucket.
+			Buckets: []float64{0.0005, 0.002, 0.008, 0.032, 0.128, 0.25, 0.5, 1, 2.048, 8.192}}),
 		files: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "bitlark_segmentlog_files", Help: "Log files on disk."}),
 		diskBytes: factory.NewGauge(prometheus.GaugeOpts{
