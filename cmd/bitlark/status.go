@@ -40,7 +40,7 @@ func (c *StatusCommand) Run(ctx context.Context) error {
 
 func printStatusTables(status client.ClusterStatus) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0) // A line without a tab ends a table.
-	fmt.Fprintln(table, "SERVER\tREGION\tSTATE\tVIEWERS\tLOAD\tMBIT/S\tREPLICAS\tHELD\tUNREPAIRED\tREFUSALS\tGAPS\tFAILOVERS\tMEAN LAG\tFAILURE DOMAIN")
+	fmt.Fprintln(table, "SERVER\tREGION\tSTATE\tVIEWERS\tLOAD\tMBIT/S\tREPLICAS\tHELD\tUNREPAIRED\tREFUSALS\tGAPS\tFAILOVERS\tLAG SINCE START\tFAILURE DOMAIN")
 	for _, region := range status.Regions {
 		for _, server := range region.Servers {
 			lag := "-"

@@ -119,6 +119,7 @@ func (s *Service) getStreamHealth(request *http.Request) (api.StreamSummary, err
 func (s *Service) summarizeStream(report streamReport, stream string) api.StreamSummary {
 	location := s.options.Directory.GetLocation(stream)
 	condition := api.StreamCondition{Name: stream, Live: location.Live, StreamHealth: report.Uploads[stream].StreamHealth}
+	condition.Overdue = location.Live && report.Uploads[stream].IsOverdue()
 	if condition.LastRejection != nil {
 		condition.LastRejection = new(*condition.LastRejection) // report may be cached.
 		condition.LastRejection.Detail = redaction.RedactKeys(condition.LastRejection.Detail)
@@ -158,9 +159,9 @@ func (s *Service) addStreamHealth(report streamReport, status *api.ClusterStatus
 // listTroubledStreams ranks live streams first, because a client without a key can cause rejections under any name.
 func (s *Service) listTroubledStreams(report streamReport) []api.StreamCondition {
 	var live, offline []api.StreamCondition
-	for stream, uploads := range report.Uploads {
+	for stream := range report.Uploads {
 		condition := s.summarizeStream(report, stream).StreamCondition
-		if hasFailures := countFailures(condition) > 0; condition.Live && (hasFailures || uploads.IsOverdue()) {
+		if hasFailures := countFailures(condition) > 0; condition.Live && (hasFailures || condition.Overdue) {
 			live = append(live, condition)
 		} else if hasFailures {
 			if condition.LastSaveAgeSeconds == nil { // No key has confirmed the name, which may be a misplaced key.

@@ -54,6 +54,8 @@ type StreamSummary struct {
 type StreamCondition struct {
 	Name string `json:"name"`
 	Live bool   `json:"live"`
+	// Overdue is true if the stream is live, and its next save is 6 s late.
+	Overdue bool `json:"overdue,omitempty"`
 	StreamHealth
 }
 
@@ -65,7 +67,8 @@ type StreamHealth struct {
 	LastSaveAgeSeconds *float64     `json:"last_save_age_seconds,omitempty"`
 	Media              *MediaHealth `json:"media,omitempty"`
 	// DroppedUploadCount counts the indexes that a later saved upload has passed over.
-	DroppedUploadCount uint64 `json:"dropped_upload_count"`
+	DroppedUploadCount uint64   `json:"dropped_upload_count"`
+	LastDropAgeSeconds *float64 `json:"last_drop_age_seconds,omitempty"`
 	// RejectedUploadCount counts error responses, also those whose retry has succeeded.
 	RejectedUploadCount uint64           `json:"rejected_upload_count"`
 	LastRejection       *UploadRejection `json:"last_rejection,omitempty"`

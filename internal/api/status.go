@@ -39,8 +39,8 @@ const (
 type ClusterStatus struct {
 	Time    time.Time      `json:"time"`
 	Regions []RegionStatus `json:"regions"`
-	// TopStreams have the most viewers, descending. They are merged from the top streams of each
-	// region, so a count omits the regions in which the stream is minor.
+	// TopStreams have the most viewers, descending, with live streams first. They are merged from the top streams
+	// of each region, so a count omits the regions in which the stream is minor.
 	TopStreams      []StreamAudience `json:"top_streams"`
 	LiveStreamCount int              `json:"live_stream_count"`
 	// TroubledStreams have dropped or rejected uploads, or are live and late with their next save.
@@ -106,13 +106,13 @@ type DirectoryStatus struct {
 	SentBps SentRates `json:"sent_bps,omitempty"`
 }
 
-// StreamAudience is the size of one stream. ReplicaCount includes its owner and its backup.
+// StreamAudience is the size of one stream. ReplicaCount counts servers, including its owner and its backup.
 type StreamAudience struct {
 	Stream       string `json:"stream"`
 	ViewerCount  int    `json:"viewer_count"`
 	ReplicaCount int    `json:"replica_count"`
-	// Live and StreamHealth are set only in a ClusterStatus.
-	Live bool `json:"live"`
+	Live         bool   `json:"live"`
+	// StreamHealth is set only in a ClusterStatus.
 	StreamHealth
 }
 
@@ -122,12 +122,20 @@ type AudienceTotals map[string]StreamAudience
 // AddAudience adds added to the total of its stream.
 func (t AudienceTotals) AddAudience(added StreamAudience) {
 	total := t[added.Stream]
-	t[added.Stream] = StreamAudience{Stream: added.Stream, ViewerCount: total.ViewerCount + added.ViewerCount, ReplicaCount: total.ReplicaCount + added.ReplicaCount}
+	t[added.Stream] = StreamAudience{
+		Stream: added.Stream, Live: total.Live || added.Live,
+		ViewerCount: total.ViewerCount + added.ViewerCount, ReplicaCount: total.ReplicaCount + added.ReplicaCount,
+	}
 }
 
-// ListLargest returns up to limit totals, descending by viewers. The result is not nil.
+// ListLargest returns up to limit totals, live streams first and descending by viewers. The result is not nil.
 func (t AudienceTotals) ListLargest(limit int) []StreamAudience {
 	ranked := slices.SortedFunc(maps.Values(t), func(a, b StreamAudience) int {
+		if a.Live && !b.Live {
+			return -1
+		} else if b.Live && !a.Live {
+			return 1
+		}
 		return cmp.Or(cmp.Compare(b.ViewerCount, a.ViewerCount), cmp.Compare(a.Stream, b.Stream))
 	})
 	return append([]StreamAudience{}, ranked[:min(len(ranked), limit)]...)

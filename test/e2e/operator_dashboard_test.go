@@ -61,7 +61,7 @@ func TestDashboardShowsARaidAndAFailover(t *testing.T) {
 	waitForMatch(window, "#stream-rows", `^raided 60 4 small 1 \d$`)
 	waitForMatch(window, "#stream-chart", `^peak 60 viewers peak 4 replicas`)
 	waitForMatch(window, ".server.holder", `^(server-\d-\d \d+ viewers (owner|backup|replica): [1-9]\d* ?){4}$`)
-	waitForMatch(window, "#totals", `^Viewers 61 Load \d\d% .* Mean lag [1-9]\d* ms`)
+	waitForMatch(window, "#totals", `^Viewers 61 Load \d\d% .* Lag, last 8 s [1-9]\d* ms`)
 	waitForMatch(window, "#link-rows", `^(region-\d to region-\d ([\d.]+ ){5}no limit ?){2}$`)
 	waitForMatch(window, "#regions", `(could not lose this region: it needs \d.*){2}`)
 	window.saveScreenshot("dashboard-raid")

@@ -71,6 +71,9 @@ func (e *entry) describeHealth(now time.Time) (health api.StreamHealth) {
 		health.DroppedUploadCount += bucket.droppedCount
 		health.RejectedUploadCount += bucket.rejectedCount
 	}
+	if health.DroppedUploadCount > 0 {
+		health.LastDropAgeSeconds = new(measureAge(e.droppedAt, now))
+	}
 	if health.RejectedUploadCount > 0 {
 		health.LastRejection = new(e.rejection)
 		health.LastRejection.AgeSeconds = measureAge(e.rejectedAt, now)
@@ -88,6 +91,9 @@ func (r Reports) MergeReports(others Reports) {
 		}
 		if rejection := other.LastRejection; rejection != nil && (merged.LastRejection == nil || rejection.AgeSeconds < merged.LastRejection.AgeSeconds) {
 			merged.LastRejection = rejection
+		}
+		if age := other.LastDropAgeSeconds; age != nil && (merged.LastDropAgeSeconds == nil || *age < *merged.LastDropAgeSeconds) {
+			merged.LastDropAgeSeconds = age
 		}
 		if warning := other.InputWarning; warning != nil && (merged.InputWarning == nil || warning.AgeSeconds < merged.InputWarning.AgeSeconds) {
 			merged.InputWarning = warning

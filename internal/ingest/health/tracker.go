@@ -57,6 +57,7 @@ type entry struct {
 	renditions *renditionSet // nil in a broadcast without them.
 	rejection  api.UploadRejection
 	rejectedAt time.Time
+	droppedAt  time.Time
 	failures   []failureBucket // Ascending by time.
 	// inputWarning is the latest one of the publisher.
 	inputWarning string
@@ -105,6 +106,7 @@ func (t *Tracker) RecordSave(stream string, saved, epochTail metadata.EntryHeade
 			bucket := e.openBucket(now)
 			droppedCount, isFirstDrop = saved.Index-expectedIndex, bucket.droppedCount == 0
 			bucket.droppedCount += droppedCount
+			e.droppedAt = now
 		}
 		e.newest, e.savedAt = saved, now
 		if saved.BroadcastID != previous.BroadcastID && e.renditions != nil && !e.renditions.hasReached(saved.Number) {
@@ -125,6 +127,7 @@ func (t *Tracker) RecordBroadcastStart(stream string, saved metadata.EntryHeader
 	t.updateEntry(stream, true, func(e *entry, now time.Time) {
 		if saved.Number > e.newest.Number { // A repeated request reports its segment again.
 			e.openBucket(now).droppedCount += saved.Index
+			e.droppedAt = now
 		}
 	})
 }

@@ -38,6 +38,9 @@ func TestReportsOfSuccessiveOwnersMerge(t *testing.T) {
 			if actual := merged["show"]; actual.DroppedUploadCount != 3 || *actual.LastSaveAgeSeconds != 1 || actual.BitrateBps != 2000 || actual.OverdueOwner != "" {
 				t.Errorf("report = %+v, expected 3 drops, and a save at 2000 bit/s 1 s ago", actual)
 			}
+			if age := merged["show"].LastDropAgeSeconds; age == nil || *age != 1 {
+				t.Errorf("report = %+v, expected the last drop 1 s ago", merged["show"])
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package hlsplayer
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -12,6 +13,9 @@ import (
 	"bitlark.example/bitlark/internal/api"
 )
 
+// maxRequestCount is the default limit of net/http on a chain of redirects.
+const maxRequestCount = 10
+
 type fetchedFile struct {
 	body   []byte
 	server string
@@ -19,12 +23,22 @@ type fetchedFile struct {
 	finalURL, permanentURL *url.URL
 }
 
-// fetchFile follows redirects. A final status other than 200 is a *client.Problem.
+// fetchFile follows redirects. Each restarts timeout, up to fileTimeout in all.
+// A final status other than 200 is a *client.Problem.
 func (p *Player) fetchFile(ctx context.Context, target *url.URL, timeout time.Duration) (fetchedFile, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline, timer := time.Now().Add(fileTimeout), time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	restartTimer := func(_ *http.Request, previous []*http.Request) error {
+		if len(previous) >= maxRequestCount {
+			return fmt.Errorf("stopped after %d redirects", len(previous))
+		}
+		timer.Reset(min(timeout, time.Until(deadline)))
+		return nil
+	}
 	request := &http.Request{Method: http.MethodGet, URL: target, Header: http.Header{}}
-	response, err := (&http.Client{Transport: p.options.Transport}).Do(request.WithContext(ctx))
+	response, err := (&http.Client{Transport: p.options.Transport, CheckRedirect: restartTimer}).Do(request.WithContext(ctx))
 	if err != nil {
 		return fetchedFile{}, err
 	}

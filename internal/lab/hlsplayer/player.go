@@ -26,7 +26,7 @@ const (
 	startSegmentCount = 3
 	// reopenDelay is the least time after a failure at which a person or a page reopens the stream.
 	reopenDelay = time.Second
-	// A stock player waits 10 s or more for each file. The watch page leaves a silent server sooner.
+	// A stock player waits 10 s or more for each file with its redirects. The watch page leaves a silent server sooner.
 	fileTimeout     = 10 * time.Second
 	playlistTimeout = 3 * time.Second
 )

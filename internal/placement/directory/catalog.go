@@ -35,7 +35,7 @@ func (s *Service) ListLiveStreams() (names []string) {
 // omits streams without any.
 func (s *Service) CountViewers(includesAll bool, names []string) map[string]int {
 	counts := make(map[string]int)
-	s.visitReplicas(func(replica placement.ReplicaReport) {
+	s.visitReplicas(func(_ cluster.NodeID, replica placement.ReplicaReport) {
 		if replica.ViewerCount > 0 && (includesAll || slices.Contains(names, replica.Stream)) {
 			counts[replica.Stream] += replica.ViewerCount
 		}
@@ -45,14 +45,14 @@ func (s *Service) CountViewers(includesAll bool, names []string) map[string]int 
 
 // visitReplicas calls visit for each reported replica of the region, with the name of its stream and only the viewers that
 // have received video. It holds s.mutex for one server at a time.
-func (s *Service) visitReplicas(visit func(placement.ReplicaReport)) {
+func (s *Service) visitReplicas(visit func(server cluster.NodeID, replica placement.ReplicaReport)) {
 	for _, member := range s.options.Metadata.GetRoster().ListMembers(cluster.RoleServer, s.options.Self.Region) {
 		s.mutex.Lock()
 		if current := s.sessions[member.ID]; current != nil {
 			for _, replica := range current.replicas {
 				replica.Stream, _ = cluster.SplitReplicaKey(cluster.ReplicaKey(replica.Stream))
 				replica.ViewerCount -= replica.WaitingCount
-				visit(replica)
+				visit(member.ID, replica)
 			}
 		}
 		s.mutex.Unlock()

@@ -271,7 +271,7 @@ func TestAdminListsReplicasOfReachableRegions(t *testing.T) {
 		}
 		node := f.directories["east-directory-0"]
 		if streams, counts := node.ListTopStreams(10), node.GetLookupCounts(); counts["redirected"] != 1 ||
-			!slices.Equal(streams, []api.StreamAudience{{Stream: "chess", ViewerCount: 5, ReplicaCount: 1}}) {
+			!slices.Equal(streams, []api.StreamAudience{{Stream: "chess", ViewerCount: 5, ReplicaCount: 1, Live: true}}) {
 			t.Errorf("top streams = %+v with lookups %v, expected one replica and one redirect", streams, counts)
 		}
 		f.directories["west-directory-0"].stop()

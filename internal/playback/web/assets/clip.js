@@ -1,11 +1,12 @@
-// Builds the link to a clip.
+// Builds the link to a clip, and detects its end.
 
-import { SILENCE_TIMEOUT_MS } from "./request.js";
+import { checkAvailable, SILENCE_TIMEOUT_MS, sleepFor } from "./request.js";
 
 /** @import { Position } from "./playlist.js" */
 /** @import { Session } from "./session.js" */
 
 const CLIP_DURATION_MS = 30_000;
+const CLIP_CHECK_INTERVAL_MS = 2_000;
 
 /**
  * Returns the URL of the clip that ends at position. Program date times can differ from any clock, so the window's listing supplies them.
@@ -25,4 +26,20 @@ export async function buildClipUrl(session, { segmentNumber, offsetSeconds }, re
   const endTime = Date.parse(segment.program_time) + 1000 * (offsetSeconds + (segment.number < segmentNumber ? segment.duration_seconds : 0));
   const [start, end] = [endTime - CLIP_DURATION_MS, endTime].map((time) => new Date(time).toISOString());
   return session.buildUrl(`/hls/${session.stream}/clip.m3u8`, { ...parameters, start, end }).href;
+}
+
+/**
+ * Resolves once url is refused, as after a takedown or the expiry of the clip or of its signature, or once signal has aborted.
+ * @param {string} url
+ * @param {AbortSignal} signal
+ */
+export async function waitForClipEnd(url, signal) {
+  try {
+    for (;;) {
+      await sleepFor(CLIP_CHECK_INTERVAL_MS, signal);
+      await checkAvailable(url, signal);
+    }
+  } catch {
+    // Both steps reject only for those reasons.
+  }
 }

@@ -1,7 +1,7 @@
 // The dashboard's time series. Directory nodes keep none, so they start when the page opens.
 
 /**
- * @typedef {{id: string, state: string, capacity_bps: number, reserved_bps: number, viewer_count: number,
+ * @typedef {{id: string, state: string, started_at?: string, capacity_bps: number, reserved_bps: number, viewer_count: number,
  *   replica_count: number, held_stream_count: number, unrepaired_count: number, refusal_total: number, gap_total: number,
  *   failover_total: number, lag_seconds_total: number, delivery_total: number, warnings?: string[]}} ServerStatus
  * @typedef {{id: string, state: string, lookup_total: number, spill_total: number, refusal_total: number, warnings?: string[]}} DirectoryStatus
@@ -10,7 +10,7 @@
  * @typedef {{name: string, servers: ServerStatus[], directories: DirectoryStatus[], ingresses?: IngressStatus[], links?: LinkStatus[],
  *   loss?: {displaced_bps: number, spare_bps: number, covered: boolean}}} RegionStatus
  * @typedef {{stream: string, viewer_count: number, replica_count: number, live?: boolean}} StreamAudience
- * @typedef {{name: string, dropped_upload_count: number, rejected_upload_count: number}} StreamCondition
+ * @typedef {{name: string, overdue?: boolean, last_drop_age_seconds?: number, last_rejection?: {age_seconds: number}}} StreamCondition
  * @typedef {{time: string, regions: RegionStatus[], top_streams: StreamAudience[], live_stream_count: number,
  *   troubled_streams: StreamCondition[] | null, unconfirmed?: boolean}} ClusterStatus
  * @typedef {{owner: string, backup: string, replicas: {server: string, viewer_count: number}[]}} StreamStatus
@@ -20,7 +20,7 @@
 
 export const HISTORY_MILLISECONDS = 5 * 60 * 1000;
 /** The mean lag covers several segment durations, because deliveries come in bursts. */
-const LAG_MILLISECONDS = 8000;
+export const LAG_MILLISECONDS = 8000;
 
 /**
  * @template T
@@ -51,7 +51,7 @@ export function computeLoad(servers) {
 export class ClusterHistory {
   /** @type {Sample[]} Ascending by time. */
   samples = [];
-  /** @type {Map<string, number>} The last value of each counter of each node. */
+  /** @type {Map<string, {value: number, startedAt?: string}>} The last value of each counter of each node. */
   #counters = new Map();
   /** @type {{time: number, seconds: number, count: number}[]} */
   #lags = [];
@@ -77,7 +77,7 @@ export class ClusterHistory {
       spillRate: this.#sumIncreases(directories, "spill_total") / seconds,
       refusalRate: this.#sumIncreases([...servers, ...directories], "refusal_total") / seconds,
       lagSeconds: sumValues(this.#lags, (lag) => lag.seconds) / (sumValues(this.#lags, (lag) => lag.count) || 1),
-      failoverCount: sumValues(servers, (server) => server.failover_total),
+      failoverCount: (previous?.failoverCount ?? 0) + this.#sumIncreases(servers, "failover_total", 0),
       streams: new Map(status.top_streams.map((audience) => [audience.stream, audience])),
     });
   }
@@ -94,18 +94,19 @@ export class ClusterHistory {
   }
 
   /**
-   * Returns the growth of a counter since each node's last answer. A lower value means a restart.
-   * @template {{id: string, state: string}} Node
+   * Returns the growth of a counter since each node's last answer. A lower value or another start time means a restart.
+   * @template {{id: string, state: string, started_at?: string}} Node
    * @param {Node[]} nodes
    * @param {keyof Node & string} counter
+   * @param {number} [initialValue] The value before a node's first answer. By default that answer shows no growth.
    */
-  #sumIncreases(nodes, counter) {
+  #sumIncreases(nodes, counter, initialValue) {
     return sumValues(nodes.filter(isAnswering), (node) => {
       const key = `${node.id} ${counter}`;
       const value = Number(node[counter]);
-      const previous = this.#counters.get(key) ?? value;
-      this.#counters.set(key, value);
-      return value < previous ? value : value - previous;
+      const previous = this.#counters.get(key) ?? { value: initialValue ?? value, startedAt: node.started_at };
+      this.#counters.set(key, { value, startedAt: node.started_at });
+      return value < previous.value || node.started_at !== previous.startedAt ? value : value - previous.value;
     });
   }
 }

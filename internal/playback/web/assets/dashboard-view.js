@@ -1,6 +1,6 @@
 // Builds the dashboard's elements. Names from the cluster only ever become text nodes.
 
-import { computeLoad, isAnswering, sumValues } from "./dashboard-history.js";
+import { computeLoad, isAnswering, LAG_MILLISECONDS, sumValues } from "./dashboard-history.js";
 
 /** @import {Sample, RegionStatus, ServerStatus, StreamStatus} from "./dashboard-history.js" */
 /** @typedef {{className: string, getValue: (sample: Sample) => number}} Series */
@@ -76,7 +76,7 @@ export function createTotals(samples) {
     ["Lookups/s", "viewers", (sample) => sample.lookupRate, formatCount],
     ["Spills/s", "replicas", (sample) => sample.spillRate, formatCount],
     ["Refusals/s", "problem", (sample) => sample.refusalRate, formatCount],
-    ["Mean lag", "viewers", (sample) => sample.lagSeconds, (seconds) => `${formatCount(1000 * seconds)} ms`],
+    [`Lag, last ${LAG_MILLISECONDS / 1000} s`, "viewers", (sample) => sample.lagSeconds, (seconds) => seconds ? `${formatCount(1000 * seconds)} ms` : "-"],
     ["Failovers", "problem", (sample) => sample.failoverCount, formatCount],
   ];
   return totals.map(([label, className, getValue, formatValue]) => createElement("div", "panel",
@@ -132,21 +132,21 @@ export function createStreamChart(samples, stream) {
  * @param {StreamStatus | undefined} placement
  */
 function describeServer(server, placement) {
-  const replica = placement?.replicas.find((candidate) => candidate.server === server.id);
-  const role = (server.id === placement?.owner && "owner") || (server.id === placement?.backup && "backup") || (replica && "replica") || "";
+  const replicas = placement?.replicas.filter((candidate) => candidate.server === server.id) ?? []; // One for each rendition.
+  const role = (server.id === placement?.owner && "owner") || (server.id === placement?.backup && "backup") || (replicas.length > 0 && "replica") || "";
   const rank = [role === "owner" || role === "backup", server.state !== "serving", role === "replica", true].indexOf(true);
-  return { server, replica, role, rank };
+  return { server, viewerCount: sumValues(replicas, (replica) => replica.viewer_count), role, rank };
 }
 
 /** @param {ReturnType<typeof describeServer>} description */
-function createServer({ server, replica, role }) {
+function createServer({ server, viewerCount, role }) {
   const meter = createElement("meter", "");
   Object.assign(meter, { low: 0.7, high: 0.85, optimum: 0, value: server.reserved_bps / server.capacity_bps });
   const element = createElement("button", `server ${server.state} ${role && "holder"}`,
     createElement("p", "detail", server.id),
     createElement("p", isAnswering(server) ? "" : "problem", server.state === "serving" ? formatQuantity(server.viewer_count, "viewers") : server.state),
     meter,
-    createElement("p", "detail replicas", role ? `${role}: ${formatCount(replica?.viewer_count ?? 0)}` : "\u00a0"));
+    createElement("p", "detail replicas", role ? `${role}: ${formatCount(viewerCount)}` : "\u00a0"));
   element.dataset.server = server.id;
   element.title = formatServerCounts(server);
   return element;
@@ -157,7 +157,7 @@ function formatServerCounts(server) {
   return [
     `${server.id}: ${server.state}`,
     `${formatShare(server.reserved_bps / server.capacity_bps)} of ${formatCount(server.capacity_bps / 1e6)} Mbit/s`,
-    `${server.viewer_count} viewers, ${server.replica_count} replicas`,
+    `${server.viewer_count} viewers, ${server.replica_count} renditions in memory`,
     `owner or backup of ${server.held_stream_count} streams, ${server.unrepaired_count} segments unrepaired`,
     `${server.refusal_total} refusals, ${server.gap_total} gaps and ${server.failover_total} failovers since its start`,
   ].join("\n");

@@ -5,6 +5,8 @@ import { admitsViewers, isAnswering } from "./dashboard-history.js";
 /** @import {ClusterStatus} from "./dashboard-history.js" */
 
 const MAX_NAME_COUNT = 5;
+/** The status lists a failed upload for five minutes. A lasting cause repeats it within the longest segment or backoff. */
+const MAX_FAILURE_AGE_SECONDS = 15;
 
 /**
  * Returns each distinct warning once, with the first names to which it applies.
@@ -33,7 +35,12 @@ export function listWarnings(status) {
     addWarning("etcd", "has not confirmed which streams are live, so this is the last known state");
   }
   for (const stream of status.troubled_streams ?? []) {
-    addWarning(stream.name, stream.dropped_upload_count + stream.rejected_upload_count > 0 ? "uploads were dropped or rejected" : "the next segment is late");
+    if (Math.min(stream.last_drop_age_seconds ?? Infinity, stream.last_rejection?.age_seconds ?? Infinity) < MAX_FAILURE_AGE_SECONDS) {
+      addWarning(stream.name, "uploads were dropped or rejected");
+    }
+    if (stream.overdue) {
+      addWarning(stream.name, "the next segment is late");
+    }
   }
   return [...namesByWarning].map(([warning, names]) =>
     `${names.slice(0, MAX_NAME_COUNT).join(", ")}${names.length > MAX_NAME_COUNT ? ` and ${names.length - MAX_NAME_COUNT} more` : ""}: ${warning}`);

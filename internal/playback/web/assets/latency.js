@@ -21,8 +21,15 @@ const PART_PAUSE_SECONDS = 0.1;
 const SEEK_THRESHOLD_SECONDS = 4;
 /** A correction starts beyond this error, and ends at none. */
 const DEAD_BAND_SECONDS = 0.05;
+/** Playback is delayed if a new join would be this much nearer to the newest media. */
+const DELAY_THRESHOLD_SECONDS = 1.5;
+/** The arrivals of this time show the lag of a join to streamed parts. */
+const LATEST_PARTS_SECONDS = 1;
 
 export class LatencyController {
+  /** Whether playback was further behind at the latest adjustment than the latest arrivals require. */
+  isDelayed = false;
+
   #video;
   /** @type {{at: number, lag: number, isStreamed: boolean}[]} */
   #arrivals = [];
@@ -72,14 +79,13 @@ export class LatencyController {
       return;
     }
     const now = performance.now() / 1000;
-    let [maxLag, recentLag, hasParts] = [now - this.#end, now - this.#end, false];
-    for (const { at, lag, isStreamed } of this.#arrivals) {
-      maxLag = Math.max(maxLag, lag);
-      recentLag = latest.at - at < RECENT_SECONDS ? Math.max(recentLag, lag) : recentLag;
-      hasParts ||= isStreamed;
-    }
+    /** @param {number} seconds How long before the latest arrival the others count. */
+    const findMaxLag = (seconds) => this.#arrivals.reduce((max, { at, lag }) => latest.at - at < seconds ? Math.max(max, lag) : max, now - this.#end);
+    const hasParts = this.#arrivals.some(({ isStreamed }) => isStreamed);
     const margin = hasParts ? (isLinkLimited ? LIMITED_LINK_MARGIN_SECONDS : PART_MARGIN_SECONDS) : SEGMENT_MARGIN_SECONDS;
-    const excess = now - video.currentTime - Math.min(maxLag, recentLag + MAX_WIDENING_SECONDS) - margin;
+    const toleratedLag = now - video.currentTime - margin;
+    const excess = toleratedLag - Math.min(findMaxLag(Infinity), findMaxLag(RECENT_SECONDS) + MAX_WIDENING_SECONDS);
+    this.isDelayed = toleratedLag - findMaxLag(latest.isStreamed ? LATEST_PARTS_SECONDS : RECENT_SECONDS) > DELAY_THRESHOLD_SECONDS;
     const seekThreshold = this.#hasReachedEdge && !this.#hasLeftBacklog ? PART_MARGIN_SECONDS : SEEK_THRESHOLD_SECONDS;
     this.#hasLeftBacklog = this.#hasReachedEdge;
     if (excess > seekThreshold) {

@@ -1,6 +1,6 @@
 // Feeds a pipeline from the live endpoint, part by part. docs/reference/parts.md has the protocol.
 
-import { Exchange, SILENCE_TIMEOUT_MS, sleepFor, startRequest, StatusError } from "./request.js";
+import { checkAvailable, Exchange, sleepFor, startRequest, StatusError } from "./request.js";
 import { parseLink } from "./session.js";
 
 /** @import { Pipeline } from "./pipeline.js" */
@@ -16,8 +16,6 @@ const PART_TIMEOUT_INTERVAL_MS = 10_000;
 const RESTART_WAIT_MS = 10_000;
 const RESTART_POLL_MS = 1_000;
 const BLOCKED_POLL_MS = 100;
-/** A buffer up to this long plays out after the end without a further request. */
-const MAX_UNCHECKED_SECONDS = 4;
 /** web.go has the same for the page's first request. */
 export const JOIN_PARAMETERS = { parts: "1", offset: "0", max_stale: "2.5" };
 
@@ -86,14 +84,12 @@ export class LiveSource {
   }
 
   /**
-   * A takedown looks like the end of a broadcast, but its buffered media must not play. Rejects if the last segment is gone.
+   * A takedown looks like the end of a broadcast, but its media must not stay visible. Rejects if the last segment is gone.
    * @param {AbortSignal} signal
    */
   async #checkTakedown(signal) {
-    if (this.#pipeline.getForwardSeconds() > MAX_UNCHECKED_SECONDS) {
-      const url = this.#session.buildUrl(`/v1/streams/${this.#session.stream}/segments/${this.after}`, { token: "", rendition: this.#renditions.current });
-      await new Exchange(startRequest(url, "HEAD"), signal).readHeaders();
-    }
+    const url = this.#session.buildUrl(`/v1/streams/${this.#session.stream}/segments/${this.after}`, { token: "", rendition: this.#renditions.current });
+    await checkAvailable(url, signal);
   }
 
   #buildUrl() {
@@ -106,7 +102,7 @@ export class LiveSource {
   }
 
   #getTimeout() {
-    return this.#isStreaming && performance.now() - this.#failedAt > PART_TIMEOUT_INTERVAL_MS ? PART_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+    return this.#isStreaming && performance.now() - this.#failedAt > PART_TIMEOUT_INTERVAL_MS ? PART_TIMEOUT_MS : this.#session.getHeaderTimeout();
   }
 
   /** @param {Exchange} exchange */

@@ -36,15 +36,17 @@ export class MediaBuffer {
   constructor(video) {
     this.#video = video;
     video.disableRemotePlayback = true; // ManagedMediaSource opens only then.
-    video.src = URL.createObjectURL(this.#source);
+    const url = URL.createObjectURL(this.#source);
+    video.src = url;
     this.opened = new Promise((resolve) => this.#source.addEventListener("sourceopen", resolve, { once: true })).then(() => {
-      URL.revokeObjectURL(video.src);
+      URL.revokeObjectURL(url); // The video element may have a later source by now.
       this.#source.duration = 0; // It then grows with the media, and the controls have a timeline.
     });
   }
 
-  hasAudio() {
-    return this.#tracks.size === 0 || this.#tracks.has("audio") || this.#tracks.has("audiovideo");
+  /** @param {"audio" | "video"} kind */
+  lacksTrack(kind) {
+    return this.#tracks.size > 0 && !this.#tracks.has(kind) && !this.#tracks.has("audiovideo");
   }
 
   /** @param {Map<string, Track>} tracks Of a new period. */

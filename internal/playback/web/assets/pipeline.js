@@ -8,6 +8,8 @@ import { Transmuxer } from "./transmuxer.js";
 /** @import { Fragment } from "./transmuxer.js" */
 
 const FORWARD_BUFFER_SECONDS = 60;
+/** A decoder holds the last frames back until more arrive. */
+const MAX_UNPLAYABLE_SECONDS = 1;
 const MAX_OPERATION_COUNT = 200;
 const RETRY_INTERVAL_MS = 50;
 
@@ -68,6 +70,11 @@ export class Pipeline {
 
   getPosition() {
     return this.#startPosition ?? this.buffer.getPosition();
+  }
+
+  /** Whether the video element has stopped at the end of the buffered media. */
+  isExhausted() {
+    return this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && this.getForwardSeconds() < MAX_UNPLAYABLE_SECONDS;
   }
 
   hasRoom() {
@@ -188,10 +195,10 @@ export class Pipeline {
     }
   }
 
-  /** The tracks of a MediaSource are constant. It plays to its end first. */
+  /** The tracks of a MediaSource are constant. It plays to its end first. A seek to that end never completes. */
   async #replaceBuffer() {
     const video = this.#video;
-    while (!this.#isClosed && (video.paused || video.seeking || video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || this.getForwardSeconds() > 1)) {
+    while (!this.#isClosed && this.hasStarted && (video.paused || !this.isExhausted())) {
       await this.buffer.fillAudioHole();
       await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
     }

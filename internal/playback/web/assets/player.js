@@ -21,6 +21,8 @@ const WINDOW_THRESHOLD_SECONDS = 8;
 /** After a longer pause between arrivals, the broadcaster is silent instead of ahead. */
 const MAX_EXTRAPOLATION_SECONDS = 2;
 export const SLOW_LINK_STATUS = "Your connection is too slow for this stream";
+const WAITING_STATUS = "Waiting for the broadcaster";
+const DECODE_ERROR_STATUS = "This browser cannot decode the stream";
 const PRIVATE_STATUS = "The stream is private, and the signature of this link is missing, invalid or expired";
 
 export class Player {
@@ -68,9 +70,9 @@ export class Player {
       return problem || this.#status || "Paused";
     }
     if (!this.#isStalled()) {
-      return this.isLive ? "Live" : "Rewound";
+      return this.isDelayed() ? "Live, with a delay" : this.isLive ? "Live" : "Rewound";
     }
-    return this.renditions.isLinkTooSlow() ? SLOW_LINK_STATUS : problem || (this.#source.isIdle ? "Waiting for the broadcaster" : "Buffering");
+    return this.renditions.isLinkTooSlow() ? SLOW_LINK_STATUS : problem || (this.#source.isIdle ? WAITING_STATUS : "Buffering");
   }
 
   /** @returns {number} The seconds from the arrival of the newest media at the server to its display, without the network's delay. */
@@ -83,8 +85,22 @@ export class Player {
     return this.#pipeline.getPosition() ?? this.#requestedPosition;
   }
 
-  hasAudio() {
-    return this.#pipeline.buffer.hasAudio();
+  /** Whether the player follows the live edge with more delay than a new join would have, as it does after a stall. */
+  isDelayed() {
+    return this.isLive && this.#pipeline.latency.isDelayed;
+  }
+
+  /** @param {"audio" | "video"} kind */
+  lacksTrack(kind) {
+    return this.#pipeline.buffer.lacksTrack(kind);
+  }
+
+  /** @param {string} name "" selects automatically. A choice replaces the buffer from the window, which can last a minute. */
+  chooseRendition(name) {
+    this.renditions.choice = name;
+    if (name && this.#source instanceof WindowSource) {
+      this.rewindBy(0);
+    }
   }
 
   /** Whether the latest rewind had to skip forward. */
@@ -97,9 +113,7 @@ export class Player {
     const position = this.getPosition();
     if (position) {
       this.isLive = false;
-      this.#restartPlayback("Joining");
-      this.#requestedPosition = { ...position, offsetSeconds: position.offsetSeconds - seconds };
-      this.#runSource(new WindowSource(this.session, this.#pipeline, this.renditions, this.#requestedPosition));
+      this.#joinWindow("Joining", { ...position, offsetSeconds: position.offsetSeconds - seconds });
     }
   }
 
@@ -108,12 +122,13 @@ export class Player {
     this.#joinLive("Joining");
   }
 
-  /** Continues after leaveStream, at the same position. */
-  resumeStream() {
-    if (this.isLive || !this.getPosition()) {
-      this.#joinLive("Joining");
+  /** Joins again after delayMs, at the same position. */
+  resumeStream(status = "Joining", delayMs = 0) {
+    const position = this.getPosition();
+    if (this.isLive || !position) {
+      this.#joinLive(status, { delayMs });
     } else {
-      this.rewindBy(0);
+      this.#joinWindow(status, position, delayMs);
     }
   }
 
@@ -169,6 +184,16 @@ export class Player {
     this.#runSource(new LiveSource(this.session, this.#pipeline, this.renditions, after), request, delayMs);
   }
 
+  /**
+   * @param {string} status
+   * @param {Position} position
+   */
+  #joinWindow(status, position, delayMs = 0) {
+    this.#restartPlayback(status);
+    this.#requestedPosition = position;
+    this.#runSource(new WindowSource(this.session, this.#pipeline, this.renditions, position), undefined, delayMs);
+  }
+
   /** @param {string} status */
   #waitForBroadcast(status) {
     this.leaveStream();
@@ -215,9 +240,7 @@ export class Player {
     if (status === 404 || status === 410) {
       this.#waitForBroadcast("The stream is offline");
     } else if (status === 401 || status === 403) {
-      const position = this.getPosition();
-      this.#restartPlayback(PRIVATE_STATUS);
-      this.#requestedPosition = position;
+      this.resumeStream(PRIVATE_STATUS, OFFLINE_RETRY_MS); // The stream may become public.
     } else {
       if (error instanceof StatusError && error.problemType === SLOW_LINK_PROBLEM) {
         this.renditions.fallBelow();
@@ -253,13 +276,11 @@ export class Player {
 
   /** @param {string} cause */
   #handleMediaError(cause) {
-    const [status, position] = [`This browser cannot decode the stream (${cause}); retrying`, this.getPosition()];
+    const [status, position] = [`${DECODE_ERROR_STATUS} (${cause}); retrying`, this.getPosition()];
     if (this.isLive || !position) {
       this.#joinLive(status, { after: this.#getLastNumber(), delayMs: OFFLINE_RETRY_MS / 3 });
     } else {
-      this.#restartPlayback(status);
-      this.#requestedPosition = { segmentNumber: position.segmentNumber + 1, offsetSeconds: 0 };
-      this.#runSource(new WindowSource(this.session, this.#pipeline, this.renditions, this.#requestedPosition), undefined, OFFLINE_RETRY_MS / 3);
+      this.#joinWindow(status, { segmentNumber: position.segmentNumber + 1, offsetSeconds: 0 }, OFFLINE_RETRY_MS / 3);
     }
   }
 
@@ -288,6 +309,9 @@ export class Player {
       return;
     }
     this.#previousTime = this.#video.seeking ? this.#previousTime : this.#video.currentTime;
+    if (this.#status && source instanceof LiveSource && source.isIdle && !this.#status.startsWith(DECODE_ERROR_STATUS)) {
+      this.#status = WAITING_STATUS; // The stream is neither offline nor private, but has no whole segment for this viewer yet.
+    }
     pipeline.repairPlayback();
     if (this.isLive) {
       pipeline.latency.adjustPlayback(this.renditions.isLinkLimited());
@@ -300,7 +324,7 @@ export class Player {
       this.#runSource(new WindowSource(this.session, pipeline, this.renditions));
     } else if (isPlaying && source instanceof WindowSource && source.hasExpired) {
       this.rewindBy(0);
-    } else if (isPlaying && source.hasEnded() && this.#isStalled() && pipeline.getForwardSeconds() < SEEK_TOLERANCE_SECONDS) {
+    } else if (isPlaying && source.hasEnded() && pipeline.isExhausted()) {
       this.#waitForBroadcast("The broadcast has ended");
     }
   }

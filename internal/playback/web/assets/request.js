@@ -88,6 +88,19 @@ export class Exchange {
 }
 
 /**
+ * Rejects with a StatusError if url has a status of 4xx. Any other failure is no evidence.
+ * @param {URL | string} url
+ * @param {AbortSignal} signal
+ */
+export async function checkAvailable(url, signal) {
+  await new Exchange(startRequest(url, "HEAD"), signal).readHeaders().catch((error) => {
+    if (error instanceof StatusError && error.response.status < 500) {
+      throw error;
+    }
+  });
+}
+
+/**
  * Rejects after delayMs if signal has aborted.
  * @param {number} delayMs
  * @param {AbortSignal} signal

@@ -1,7 +1,7 @@
 // The viewer's slot, and the choice of a node after a failure. Both sources of a player share them.
 
 import { RaidNotice } from "./raid.js";
-import { sleepFor, StatusError } from "./request.js";
+import { SILENCE_TIMEOUT_MS, sleepFor, StatusError } from "./request.js";
 
 /** @import { EntrySelector } from "./entries.js" */
 
@@ -34,6 +34,8 @@ export class Session {
   /** @type {string[]} */
   #standbyOrigins = [];
   #failureCount = 0;
+  /** How many of those failures were timeouts. */
+  #timeoutCount = 0;
 
   /**
    * @param {string} stream
@@ -55,13 +57,18 @@ export class Session {
     return url;
   }
 
+  /** A browser hides redirects, so one timeout covers all nodes that hold a request. Repeated timeouts allow for a second one. */
+  getHeaderTimeout() {
+    return this.#timeoutCount < 2 ? SILENCE_TIMEOUT_MS : 2 * SILENCE_TIMEOUT_MS;
+  }
+
   /** @param {Response} response A success. */
   acceptResponse(response) {
     this.origin = new URL(response.url).origin;
     this.server = response.headers.get("Bitlark-Server") ?? this.server;
     this.#standbyOrigins = response.headers.get("Bitlark-Standby")?.split(", ") ?? this.#standbyOrigins;
     this.problem = "";
-    this.#failureCount = 0;
+    this.#failureCount = this.#timeoutCount = 0;
     this.#readLink(response);
   }
 
@@ -77,8 +84,11 @@ export class Session {
     if (refusal) {
       this.#readLink(refusal.response);
       this.problem = `No server is available; retrying in ${retrySeconds} s`;
+    } else if (error instanceof DOMException && error.name === "TimeoutError") {
+      this.#timeoutCount++;
+      this.problem = "The server does not answer";
     } else {
-      this.problem = error instanceof DOMException && error.name === "TimeoutError" ? "The server does not answer" : "Reconnecting";
+      this.problem = "Reconnecting";
     }
     // An isolated node refuses every request, and cannot name another.
     const keepsNode = refusal && (failureCount === 0 || [NO_CAPACITY_PROBLEM, SLOW_LINK_PROBLEM].includes(refusal.problemType));

@@ -1,6 +1,6 @@
 // Connects the controls of the watch page to a Player.
 
-import { buildClipUrl } from "./clip.js";
+import { buildClipUrl, waitForClipEnd } from "./clip.js";
 import { EntrySelector } from "./entries.js";
 import { Player, SLOW_LINK_STATUS } from "./player.js";
 import { Session } from "./session.js";
@@ -21,6 +21,8 @@ const heading = /** @type {HTMLElement} */ (document.querySelector("h1"));
 const noticeLine = /** @type {HTMLElement} */ (document.getElementById("notice"));
 
 const { stream = "", fallbacks = "" } = document.body.dataset;
+/** Ends the checks of the clip link. */
+let clipController = new AbortController();
 
 /**
  * Assigns only a changed text, because a screen reader announces each assignment.
@@ -46,7 +48,10 @@ function formatNotice(player) {
   if (player.renditions.isLinkTooSlow()) {
     return `${SLOW_LINK_STATUS}. ${player.renditions.choice ? "Choose a lower quality" : "The broadcaster sends no lower quality"}`;
   }
-  return player.hasAudio() ? "" : "No sound: the stream has no audio that this browser can play";
+  if (player.lacksTrack("video")) {
+    return `Audio only: ${player.renditions.list.length > 1 ? "this quality" : "the stream"} has no video that this browser can play`;
+  }
+  return player.lacksTrack("audio") ? "No sound: the stream has no audio that this browser can play" : "";
 }
 
 /** @param {Player} player */
@@ -72,24 +77,38 @@ function renderState(player) {
   const status = player.getStatus();
   setText(statusLine, status);
   setText(noticeLine, formatNotice(player));
-  statusLine.dataset.playing = String(status === "Live" || status === "Rewound");
-  detailsLine.textContent = session.server && `Server ${session.server} · ${player.getLatency().toFixed(1)} s behind live`;
+  statusLine.dataset.playing = String(status.startsWith("Live") || status === "Rewound");
+  const latency = player.getPosition() ? ` · ${player.getLatency().toFixed(1)} s behind live` : "";
+  detailsLine.textContent = session.server && `Server ${session.server}${latency}`;
   rewindButton.disabled = clipButton.disabled = !player.getPosition();
-  liveButton.disabled = player.isLive;
+  liveButton.disabled = player.isLive && !player.isDelayed();
   renderQualityMenu(player);
 }
 
 /** @param {Player} player */
 async function showClipLink(player) {
   const position = player.getPosition();
-  clipLink.removeAttribute("href");
-  try {
-    if (position) {
-      clipLink.href = await buildClipUrl(player.session, position, player.renditions.choice);
-      clipLink.textContent = "Open the clip. Its video is stored for 5 minutes";
+  if (!position) {
+    return;
+  }
+  clipController.abort();
+  const { signal } = (clipController = new AbortController());
+  /** @type {(text: string, url?: string) => void} */
+  const renderLink = (text, url) => {
+    if (!signal.aborted) {
+      clipLink.textContent = text;
+      clipLink.removeAttribute("href");
+      Object.assign(clipLink, url && { href: url });
     }
+  };
+  renderLink("");
+  try {
+    const url = await buildClipUrl(player.session, position, player.renditions.choice);
+    renderLink("Open the clip. Its video is stored for 5 minutes", url);
+    await waitForClipEnd(url, signal);
+    renderLink("The clip is no longer available");
   } catch (error) {
-    clipLink.textContent = `No clip: ${/** @type {Error} */ (error).message}`;
+    renderLink(`No clip: ${/** @type {Error} */ (error).message}`);
   }
 }
 
@@ -102,7 +121,7 @@ if (MediaSourceClass) {
     video.focus(); // The button is about to be disabled.
   });
   clipButton.addEventListener("click", () => showClipLink(player));
-  qualityMenu.addEventListener("change", () => (player.renditions.choice = qualityMenu.value));
+  qualityMenu.addEventListener("change", () => player.chooseRendition(qualityMenu.value));
   // The video's own timeline covers only what this page has played, and not the window.
   video.addEventListener("keydown", (event) => {
     if (event.key === "Home") {

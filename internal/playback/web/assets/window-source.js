@@ -121,7 +121,7 @@ export class WindowSource {
     const url = new URL(uri, this.#playlistUrl);
     const credentials = [this.#session.token, this.#session.query.get("signature")].filter(Boolean).join("~");
     url.pathname = url.pathname.split("/").with(4, encodeURIComponent(credentials)).join("/");
-    return new Exchange(startRequest(url), signal, uri ? SEGMENT_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
+    return new Exchange(startRequest(url), signal, uri ? SEGMENT_TIMEOUT_MS : this.#session.getHeaderTimeout());
   }
 
   /** @param {AbortSignal} signal */
