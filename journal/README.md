@@ -227,6 +227,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-current-key-refused-after-restore](bug-current-key-refused-after-restore.md): The current key got 401 while a restore awaited servers
 - [bug-cut-off-servers-serve-takedown](bug-cut-off-servers-serve-takedown.md): Servers that were cut off together kept serving a stream after its takedown
 - [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
+- [bug-dashboard-figures-mislead](bug-dashboard-figures-mislead.md): Five figures of the dashboard were misleading
 - [bug-delayed-video-moves-segment-ends](bug-delayed-video-moves-segment-ends.md): Delayed video and low frame rates got wrong segment durations
 - [bug-diverged-etcd-members](bug-diverged-etcd-members.md): etcd members with different histories served as one cluster
 - [bug-documents-contradict-product](bug-documents-contradict-product.md): The documents contradicted the product
@@ -490,6 +491,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-watch-page-freezes-at-offset-restart](bug-watch-page-freezes-at-offset-restart.md): The watch page froze for 3 s at some fMP4 restarts
 - [bug-watch-page-replays-previous-broadcast](bug-watch-page-replays-previous-broadcast.md): The watch page replayed the previous broadcast's last segment
 - [bug-watch-page-seeks-back](bug-watch-page-seeks-back.md): The watch page replayed video at the end of a broadcast
+- [bug-watch-page-shows-false-states](bug-watch-page-shows-false-states.md): The watch page showed false states, and some needed a reload
 - [bug-watch-page-skips-first-fmp4-segment](bug-watch-page-skips-first-fmp4-segment.md): The watch page omitted the first segment of a restarted fMP4 broadcast
 - [bug-watch-page-stays-behind](bug-watch-page-stays-behind.md): The watch page stayed behind after a segment of 24 s or more
 - [bug-watch-page-waits-while-offline](bug-watch-page-waits-while-offline.md): The watch page stayed at "Buffering" if the browser reported offline

@@ -8,7 +8,8 @@
 // and chooses a node after a failure. LatencyController sets the playback rate, and RenditionSelector the rendition.
 //
 //   - A pipeline gets each byte of a segment once and in order, from any server or source, because a number has one content.
-//   - A failed request never discards buffered media. Only a seek, a raid, a refusal of the stream or a decoder's error does.
+//   - A failed request never discards buffered media. Only a seek, a rewound viewer's choice of rendition, a raid,
+//     a refusal of the stream or a decoder's error does.
 //   - A viewer has one slot: each request has the newest token.
 //   - The page follows a raid only after a response whose delay is 0.
 //
