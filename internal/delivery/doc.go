@@ -28,7 +28,8 @@
 //  4. A viewer has one slot. A new slot outlives its request only once it is committed, and then ends the viewer's
 //     others.
 //  5. A slot gets each segment once, unless it pays for the repeat from its credit.
-//  6. A change of rendition keeps the slot and its history, and the server never lowers a viewer's rendition.
+//  6. A change of rendition keeps the slot and its history, and the server never lowers a viewer's rendition. A resume
+//     is admitted at the rendition of its token's latest body, and a rise cancels a move that has reserved less.
 //  7. The lock order is slotTable.mu, then slot.mu. A request of an admitted viewer finds its slot without the former.
 //
 // # Holds

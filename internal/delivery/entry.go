@@ -15,6 +15,7 @@ import (
 // admitViewer starts the replica if necessary, and attaches the session to a new slot.
 func (s *Session) admitViewer(ctx context.Context) error {
 	service, options := s.service, &s.service.options
+	s.deferRise(options.Hub.FindRenditions(s.Stream, s.afterRendition))
 	// A viewer that repeats its request on an open connection stands for no waiting handshake.
 	hasHandshake := !s.isReservation && httpserver.IsFirstRequest(ctx)
 	if s.isResume() && hasHandshake {
@@ -50,6 +51,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 	}
 	if err = service.slots.insertSlot(s, source); err == nil {
 		service.metrics.countAdmission(s)
+		s.servedRendition = ""
 	}
 	return err
 }

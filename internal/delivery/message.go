@@ -37,7 +37,7 @@ func (s *Service) HandleMessage(from cluster.NodeID, header, _ []byte) {
 	case *deliverypb.SlotMessage_Reserved:
 		// If the viewer no longer needs the reservation, that expires as an idle slot.
 		s.slots.updateSlot(message.ViewerId, func(moving *slot) {
-			if moving.stream == kind.Reserved.Stream {
+			if string(moving.audience.key) == kind.Reserved.Stream {
 				moving.lease.ConfirmMove(from)
 				moving.departure.takeAbandonedTarget(from)
 			}

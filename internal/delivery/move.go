@@ -142,6 +142,10 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 		return
 	}
 	defer session.Close()
+	// The slot may be from an earlier reservation, for another rendition.
+	if session.followRendition(ctx) != nil || session.servedRendition != "" {
+		return
+	}
 	if _, err := session.waitForProof(ctx, true); err != nil || !reserve.Urgent && session.audience.replica.IsDraining() {
 		return
 	}
@@ -154,6 +158,6 @@ func (s *Service) reserveSlot(ctx context.Context, from cluster.NodeID, viewerID
 		reserved.lease.CommitState(admission.LeaseReserved)
 		reserved.formerServer, reserved.departure.redirectedTo = from, ""
 	})
-	reserved := &deliverypb.Reserved{Stream: stream}
+	reserved := &deliverypb.Reserved{Stream: reserve.Stream}
 	s.sendMessage(from, &deliverypb.SlotMessage{ViewerId: viewerID, Kind: &deliverypb.SlotMessage_Reserved{Reserved: reserved}})
 }

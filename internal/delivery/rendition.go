@@ -8,7 +8,9 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/replica"
+	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -25,9 +27,9 @@ func hasRendition(source *replica.Replica, selector string) bool {
 	return held == selector
 }
 
-// resolveKey returns the replica key of the requested rendition, as far as this server knows the broadcast.
+// resolveKey returns the replica key of the session's selector, as far as this server knows the broadcast.
 func (s *Session) resolveKey() cluster.ReplicaKey {
-	return s.service.options.Hub.ResolveKey(s.Stream, s.Rendition)
+	return s.service.options.Hub.ResolveKey(s.Stream, s.getSelector())
 }
 
 // GetReplicaKey returns the key of the rendition that the session gets.
@@ -35,11 +37,30 @@ func (s *Session) GetReplicaKey() cluster.ReplicaKey { return s.audience.key }
 
 func (s *Session) getSelector() string { return cmp.Or(s.servedRendition, s.Rendition) }
 
-// acquireReplica returns a reference to the replica of the requested rendition. It refuses a join with a name that the broadcast
+// deferRise selects the rendition of a displaced viewer's latest body if the request names a higher one of renditions, and reports
+// whether it has. The reserve for failures covers only the former, and followRendition then decides the rise.
+func (s *Session) deferRise(renditions segment.Renditions) (isDeferred bool) {
+	listed, previousIndex := renditions.ListRenditions(), int(s.claims.BodyRendition)-1
+	if s.kind != placement.ViewerDisplaced || s.after == 0 || s.servedRendition != "" || previousIndex < 0 || previousIndex >= len(listed) {
+		return false
+	}
+	requestedIndex, _ := renditions.FindIndex(s.Rendition)
+	isDeferred = listed[previousIndex].BitrateBps < listed[requestedIndex].BitrateBps
+	if isDeferred {
+		s.servedRendition = listed[previousIndex].Name
+	}
+	return isDeferred
+}
+
+// acquireReplica returns a reference to the replica of the session's selector. It refuses a join with a name that the broadcast
 // lacks, once a proof from after the request confirms that. A viewer with a token may come from another broadcast.
 func (s *Session) acquireReplica(ctx context.Context) (*replica.Replica, error) {
 	hub := s.service.options.Hub
-	source, err := hub.AcquireRendition(ctx, s.Stream, s.Rendition)
+	source, err := hub.AcquireRendition(ctx, s.Stream, s.getSelector())
+	if err == nil && s.deferRise(source.GetSnapshot().Location.Renditions) { // This server did not know the renditions before.
+		defer source.ReleaseReference()
+		return hub.AcquireRendition(ctx, s.Stream, s.getSelector())
+	}
 	if err != nil || s.Rendition == "" || s.Token != "" || s.isReservation || declaresRendition(source.GetSnapshot(), s.Rendition) {
 		return source, err
 	}

@@ -38,6 +38,20 @@ func (t *slotTable) hasRoomToGrow(raised *slot, bitrateBps int64) bool {
 	return addedBps <= t.budget.GetFreeBps(placement.ViewerNew) && !t.exceedsAddressShare(raised.address, placement.ViewerNew, addedBps)
 }
 
+// cancelMoveForRise ends a move whose target has reserved only the slot's present rendition, and reports whether the slot may rise.
+// The rise of a request that is being redirected is decided by the target. It requires s.slot.mu.
+func (s *Session) cancelMoveForRise(now time.Time, isForced bool) (mayRise bool) {
+	if s.moveTarget != "" || s.slot.lease.GetMoveTarget(now) == "" {
+		return true
+	}
+	if s.slot.departure.returnCount >= maxReturnCount {
+		return isForced
+	}
+	s.slot.departure.returnCount++
+	s.slot.lease.CancelMove()
+	return true
+}
+
 // changeRendition moves the slot of session to the audience of source, and reports whether it has. It takes over the reference to source.
 func (t *slotTable) changeRendition(session *Session, source *replica.Replica, isForced bool) bool {
 	t.mu.Lock()
@@ -50,6 +64,9 @@ func (t *slotTable) changeRendition(session *Session, source *replica.Replica, i
 	left, reservedBps := moved.audience, joined.computeReservedBitrate()
 	fits := t.hasRoomToGrow(moved, reservedBps)
 	if _, isLinked := left.slots[moved]; !isLinked || !fits && !isForced {
+		return false
+	}
+	if joined.getDeclaredBitrate() > left.getDeclaredBitrate() && !session.cancelMoveForRise(now, isForced) {
 		return false
 	}
 	session.audience = joined

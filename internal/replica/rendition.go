@@ -37,6 +37,11 @@ func (h *Hub) ResolveKey(stream, selector string) cluster.ReplicaKey {
 	return cmp.Or(h.findNewestLocation(stream, selector).SelectRendition(selector).GetReplicaKey(), key)
 }
 
+// FindRenditions returns the renditions of stream that the replica of selector or the default one knows, or the zero value.
+func (h *Hub) FindRenditions(stream, selector string) segment.Renditions {
+	return h.findNewestLocation(stream, selector).Renditions
+}
+
 // findNewestLocation returns the newer location of the two replicas that may serve selector, or the zero value.
 func (h *Hub) findNewestLocation(stream, selector string) (newest cluster.StreamLocation) {
 	for _, candidate := range [...]cluster.ReplicaKey{cluster.FormatReplicaKey(stream, selector), cluster.FormatReplicaKey(stream, "")} {
