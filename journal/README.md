@@ -197,6 +197,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [watch-page-latency](watch-page-latency.md): The watch page's latency
 - [watch-page](watch-page.md): The watch page's first frame, raids and position
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes
+- [writers-of-the-link](writers-of-the-link.md): Every large writer of a server's link is under its budget
 
 ## Bugs
 
@@ -389,6 +390,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-removal-of-running-awaited-server](bug-removal-of-running-awaited-server.md): `bitlark remove` accepted a running server after a restore
 - [bug-removed-member-panics](bug-removed-member-panics.md): A removed etcd member panicked before its exit
 - [bug-removed-playback-secret](bug-removed-playback-secret.md): A server accepted a removed playback secret after a restore
+- [bug-rendition-lost-in-a-move-or-resume](bug-rendition-lost-in-a-move-or-resume.md): A move or a resume lost the slot's rendition
 - [bug-rendition-taken-for-broadcast](bug-rendition-taken-for-broadcast.md): One rendition's state was taken for the broadcast's
 - [bug-repair-follows-fastest-write](bug-repair-follows-fastest-write.md): A repair slowed to one segment for each commit
 - [bug-repair-gives-new-server-taken-down-window](bug-repair-gives-new-server-taken-down-window.md): A new server served a taken-down window after a restore

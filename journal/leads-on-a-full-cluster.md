@@ -20,7 +20,8 @@ Independent, model-run tests had each seen these once. They were sought with the
 
 Nearly all refusals say that the link is busy. The checker's fetches exceed the share that viewers leave on such small links, also without a fault.
 After one kill in run 3, one region's servers each sent under 16 kbit/s of fetches for 23 s, and the other's about 300. That fits the 1% that new fetches keep while a repair needs the whole link; the repairs' rates were not recorded.
-Saved data and admitted viewers outrank fetches by design, and a refused segment is kept for the retry. Nothing was changed.
+Saved data and admitted viewers outrank fetches by design, and a refused segment is kept for the retry. Nothing was changed: more for fetches would make the repair miss its deadline.
+`TestWindowFetchesAreGrantedWhileARepairNeedsTheWholeLink` is an expected failure. In it, a fetch of 75 kB waits 30 s at 2 Mbit/s.
 
 ## Seen in passing
 

@@ -34,6 +34,8 @@ type Options struct {
 	AdminToken string
 	// ReadToken, unless "", authorizes the GET and HEAD requests of ClassAdmin, so those must reveal no credential.
 	ReadToken string
+	// WrapHandler, unless nil, returns the handler to register for pattern. It runs after the check of the route's class.
+	WrapHandler func(pattern string, handler http.Handler) http.Handler
 }
 
 // ViewerGuard checks the requests of ClassViewer. Guard implements it.
@@ -54,6 +56,9 @@ func NewMux(options Options) *Mux { return &Mux{options: options} }
 // Handle registers handler for an http.ServeMux pattern. It panics if class is invalid or cannot be checked, and
 // if pattern is a playback route of another class than ClassViewer.
 func (m *Mux) Handle(pattern string, class Class, handler http.Handler) {
+	if m.options.WrapHandler != nil {
+		handler = m.options.WrapHandler(pattern, handler)
+	}
 	switch viewers := m.options.Viewers; {
 	case class != ClassViewer && IsPlaybackRoute(pattern):
 		panic(fmt.Sprintf("playback route %q has access class %d, expected ClassViewer", pattern, class))

@@ -136,9 +136,10 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		Self: s.self, Network: s.network, Metadata: s.metadata, Leases: s.leases, Log: log, Origin: hub, Egress: scheduler, Locator: directoryAgent,
 		MaxSegmentBytes: settings.MaxSegmentBytes, MaxBitrateBps: int64(settings.MaxBitrateMbps * bitsPerMegabit),
 		GetQueueDelay: s.cpuMonitor.GetQueueDelay, IsSaturated: s.cpuMonitor.IsSaturated, Suspensions: suspension.NewDetector(nil),
-		GetCPUUsage:    s.cpuCapacity.GetUsage,
-		StoppedBootIDs: s.recordBoot(settings.DataDir),
-		HeldStreams:    heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
+		GetCPUUsage:     s.cpuCapacity.GetUsage,
+		HasRoomForSaves: func(ctx context.Context, saveBps int64) bool { return s.delivery.HasRoomForSaves(ctx, saveBps) },
+		StoppedBootIDs:  s.recordBoot(settings.DataDir),
+		HeldStreams:     heldStreams, SaveRecord: func(stream string, epoch uint64) error { return s.heldStreamsFile.saveRecord(stream, epoch) },
 		Takedowns: s.metadata.GetKeyTable().ListTakedowns(), MayBeTakenDown: s.mayBeTakenDown,
 		UploadBudget: uploadBudget, Uploads: s.uploads, Usage: meter, GetClientAddress: s.addresses.GetAddress, Logger: s.Logger, Metrics: s.Metrics,
 	})
@@ -169,7 +170,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		return nil, err
 	}
 
-	mux := newMux(access.Options{Viewers: guard}, s.Metrics, s.checkDiskAndHealth)
+	mux := newMux(access.Options{Viewers: guard, WrapHandler: newDocumentPacer(scheduler)}, s.Metrics, s.checkDiskAndHealth)
 	s.waitUntilReady = func(ctx context.Context) {
 		directoryAgent.WaitUntilReady(ctx)
 		s.leases.WaitForFirstRenewal(ctx)

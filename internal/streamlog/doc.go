@@ -5,4 +5,5 @@
 // reads from whichever server stores a segment (read.go). A read reports absence only with proof from both holders or the record.
 //
 // The node runs one event at a time, by priority (eventqueue.go). A server without spare time refuses new broadcasts (overload.go).
+// So does one whose viewers need the link (linkbudget.go).
 package streamlog

@@ -108,9 +108,11 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 		route = s.locateRoute(ctx, request.Stream)
 	}
 	if route.GetOwner() == "" && !request.End {
-		if err := s.admitStart(ctx, request.Stream); err != nil {
+		endStart, err := s.admitStart(ctx, request)
+		if err != nil {
 			return nil, err
 		}
+		defer endStart()
 		route = s.routes.mergeRoute(request.Stream, route)
 	}
 	for ; ; record = s.getKnownRecord(request.Stream) {
@@ -149,11 +151,16 @@ func (s *Service) explainTimeout(stream string) *api.Problem {
 func (s *Service) submitToOwner(
 	ctx context.Context, route *logpb.Route, record metadata.StreamRecord, request *logpb.SubmitRequest,
 ) *logpb.SubmitResponse {
+	self := string(s.options.Self.ID)
+	owner := cmp.Or(route.GetOwner(), self)
+	if owner != self {
+		if problem := s.acquireLink(ctx, request); problem != nil {
+			return &logpb.SubmitResponse{Problem: logpb.EncodeProblem(problem)}
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	var redirect *logpb.SubmitResponse
-	self := string(s.options.Self.ID)
-	owner := cmp.Or(route.GetOwner(), self)
 	// An owner redirects its queued requests by itself when it learns of a later epoch.
 	if owner != self || record.Retired || record.Owner.BootID != s.options.Self.BootID {
 		s.waitingRequestCount.Add(1)
@@ -165,15 +172,15 @@ func (s *Service) submitToOwner(
 			}
 		})
 	}
-	if owner != self {
-		s.options.Egress.ChargeBytes(len(request.Body))
-	}
 	response, err := s.callOwner(ctx, owner, request)
 	for err != nil && timing.SleepFor(ctx, s.stretchInterval(submitRetryDelay)) {
 		response, err = s.callOwner(ctx, owner, request)
 	}
 	cancel()
 	watcher.Wait()
+	if owner != self {
+		s.recordForwarding(request, response)
+	}
 	return cmp.Or(response, redirect)
 }
 

@@ -36,7 +36,7 @@ func TestLostRouteWithoutHoldersMakesNoRunningBroadcastAStart(t *testing.T) {
 		bystander := c.getBystander()
 		bystander.routes.mergeRoute(testStream, &logpb.Route{Epoch: 5})
 		bystander.overload.limitedSince.Store(new(time.Now()))
-		if err := bystander.admitStart(t.Context(), testStream); err != nil {
+		if _, err := bystander.admitStart(t.Context(), &logpb.SubmitRequest{Stream: testStream}); err != nil {
 			t.Errorf("admission at an overloaded server = %v, expected nil", err)
 		}
 	})

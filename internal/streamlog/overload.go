@@ -119,13 +119,21 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))
 }
 
-// admitStart returns the refusal of a request whose stream has no known holders, or nil. A restarted server knows no holders,
-// and a lookup can fail, so only the record shows that the request is a start. Holders that it finds enter the route cache.
-func (s *Service) admitStart(ctx context.Context, stream string) error {
-	refusal := s.overload.checkStart(stream)
+// admitStart returns the refusal of a request whose stream has no known holders, or nil. The request ends with endStart.
+func (s *Service) admitStart(ctx context.Context, request *logpb.SubmitRequest) (endStart func(), err error) {
+	endStart, refusal := func() {}, s.overload.checkStart(request.Stream)
 	if refusal == nil {
-		return nil
+		endStart, refusal = s.checkLink(ctx, request)
 	}
+	if refusal == nil {
+		return endStart, nil
+	}
+	return endStart, s.confirmRefusal(ctx, request.Stream, refusal)
+}
+
+// confirmRefusal returns nil if stream has holders, and otherwise refusal or a 503. A restarted server knows no holders,
+// and a lookup can fail, so only the record shows that the request is a start. Holders that it finds enter the route cache.
+func (s *Service) confirmRefusal(ctx context.Context, stream string, refusal *api.Problem) error {
 	readContext, cancel := context.WithTimeout(ctx, getMetadataTimeout(s.options.Metadata, metadataTimeout))
 	defer cancel()
 	record, err := s.readRecord(readContext, stream)

@@ -87,7 +87,9 @@ type Options struct {
 	// IsSaturated reports whether this server lacks CPU time.
 	IsSaturated func() bool
 	GetCPUUsage func() cpu.Usage
-	Suspensions *suspension.Detector
+	// HasRoomForSaves, unless nil, reports whether the link can carry saveBps more without dropping a viewer.
+	HasRoomForSaves func(ctx context.Context, saveBps int64) bool
+	Suspensions     *suspension.Detector
 	// Takedowns are those that the previous process has applied, by stream, or nil.
 	Takedowns map[string]metadata.Takedown
 	// MayBeTakenDown, unless nil, reports whether this server may have missed a takedown of a segment with number.
@@ -143,6 +145,7 @@ type Service struct {
 	tasks       sync.WaitGroup // The I/O that the node has started.
 
 	relays relayTable
+	link   linkUsage
 	// waitingRequestCount has the requests that wait for another owner than this process, and ownerChecks is their budget of calls.
 	waitingRequestCount atomic.Int64
 	ownerChecks         *rate.Limiter
@@ -290,7 +293,7 @@ func (s *Service) GetSlowness() cluster.Slowness { return cluster.Slowness(s.slo
 // GetCopyBps returns the sum of the declared bitrates that this server sends to backups.
 func (s *Service) GetCopyBps() (copyBps int64) {
 	s.runWithNodeLock(func(node *ownership.Node, _ time.Time) { copyBps = node.GetCopyBps() })
-	return copyBps
+	return copyBps + s.link.getForwardedBps()
 }
 
 // GetRepairBps returns the rate to keep free for repair.

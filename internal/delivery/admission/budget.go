@@ -93,6 +93,11 @@ func (b *Budget) GetExcessBps() int64 {
 	return max(b.getReservedBps()-b.computeShare(displacedTotalPercent), 0)
 }
 
+// ComputeSaveExcessBps returns the rate of viewers that must leave if saveBps more is copied. Background traffic is transient.
+func (b *Budget) ComputeSaveExcessBps(saveBps int64) int64 {
+	return max(b.load.ViewerBps+b.load.CopyBps+saveBps-b.computeShare(displacedTotalPercent), 0)
+}
+
 // AdmitViewer reserves bitrateBps for one viewer and reports whether it fits.
 func (b *Budget) AdmitViewer(kind placement.ViewerKind, bitrateBps int64) bool {
 	if b.moves.excludes(kind) { // A counted refusal would tell directory nodes that the capacity is scarce.

@@ -48,6 +48,8 @@ type Transfer struct {
 	WriteDeadline time.Time
 
 	isContinuation bool
+	// isUnreserved omits a ClassWindow transfer from GetWindowBps.
+	isUnreserved bool
 }
 
 func computeChunkSize(capacityBps int64) int {

@@ -12,6 +12,8 @@
 //  6. Catch-up. At its deadline, the segment is chosen again.
 //  7. Window fetches and repair beyond their share. They fail at their deadline.
 //
+// Pages, scripts, listings, clip playlists and the uploads of a sender whose uploads are not saved count as window fetches.
+//
 // First segments and live deliveries start at their deadline, whatever the load. Once a save has waited 0.4 s for a
 // backup that answers pings, orders 4 to 7 pause while that delay grows, for at most 10% of the link.
 //

@@ -166,7 +166,7 @@ func (s *Scheduler) enqueueWaiter(w *Waiter, transfer Transfer, bytes int, timeo
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.origin)
-	if transfer.Class == ClassWindow {
+	if transfer.Class == ClassWindow && !transfer.isUnreserved {
 		s.windowRate.addBytes(now, bytes)
 	}
 	if transfer.Class >= ClassWindow && s.queue.CountItems(transfer.Class) >= maxBackgroundItems {
