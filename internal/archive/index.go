@@ -160,7 +160,7 @@ func (x *archiveIndex) addSegment(ctx context.Context, listed client.WindowSegme
 		if listed.Number > getNumber(x.getLastEntry()) {
 			x.peakBitrateBps = 0
 		}
-		target.tracks, x.recordings, x.isModified = selectSampledTracks(tracks), append(x.recordings, target), true
+		target.tracks, x.recordings, x.isModified = tracks.SelectSampledTracks(), append(x.recordings, target), true
 	}
 	if err := target.addSegment(ctx, listed, entry, body); err != nil {
 		return err

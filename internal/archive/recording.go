@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -27,10 +26,6 @@ const (
 	minPauseDuration = segment.WindowDuration
 	// maxGapDuration is the longest gap within a recording.
 	maxGapDuration = time.Hour
-	// maxSampleInterval exceeds the time between two packets of a track that has not stopped.
-	maxSampleInterval = time.Second
-	// maxOverlap of two segments is an error in the duration of the last frame, and no restart of the timestamps.
-	maxOverlap = 100 * time.Millisecond
 )
 
 // errUnusable marks a playlist that the store has reported as absent, or that is malformed.
@@ -84,7 +79,7 @@ func (r *recording) readTracks(ctx context.Context) error {
 	}
 	content, err := r.readMedia(ctx, cmp.Or(r.entries[0].MapURI, r.entries[0].URI))
 	if err == nil {
-		r.tracks = selectSampledTracks(media.ListTracks(content))
+		r.tracks = media.ListTracks(content).SelectSampledTracks()
 	}
 	return err
 }
@@ -118,17 +113,11 @@ func (r *recording) keepsTimestampsAscending(ctx context.Context, entry vod.Entr
 		if neighborIndex == index {
 			first, second = added, neighbor
 		}
-		if addedErr == nil && neighborErr == nil && second.Start < first.Start+first.Duration-maxOverlap {
+		if addedErr == nil && neighborErr == nil && second.RestartsTimestamps(first) {
 			return false, nil
 		}
 	}
 	return true, nil
-}
-
-func selectSampledTracks(tracks media.TrackList) media.TrackList {
-	sampled := maps.Clone(tracks)
-	maps.DeleteFunc(sampled, func(_ string, hasSamples bool) bool { return !hasSamples })
-	return sampled
 }
 
 // canAdd reports whether entry, whose segment has tracks, belongs in r. It requires readTracks. No tag ends EXT-X-MAP.
@@ -138,36 +127,17 @@ func (r *recording) canAdd(entry vod.Entry, tracks media.TrackList) bool {
 	case path.Ext(entry.URI) != path.Ext(r.entries[0].URI):
 		return false
 	case index == 0:
-		return !isPause(entry, r.entries[0]) && r.canContinueTracks(tracks, true)
+		return !isPause(entry, r.entries[0]) && r.tracks.CanContinueTracks(tracks, true)
 	case index == len(r.entries) && (index >= maxEntryCount || isPause(r.getLastEntry(), entry)):
 		return false
 	}
-	return r.canContinueTracks(tracks, entry.Discontinuity && entry.Duration >= maxSampleInterval)
+	return r.tracks.CanContinueTracks(tracks, entry.Discontinuity && entry.Duration >= media.MaxSampleInterval)
 }
 
 // isPause reports whether the time between previous and next is that between two shows.
 func isPause(previous, next vod.Entry) bool {
 	pause := next.ProgramTime.Sub(previous.ProgramTime.Add(previous.Duration))
 	return pause > maxGapDuration || next.Gap == "" && pause >= minPauseDuration
-}
-
-// canContinueTracks follows hls.js and ffmpeg, which take their tracks from the first segment. A declared track without
-// samples counts as interrupted, and as removed only if needsSamples.
-func (r *recording) canContinueTracks(tracks media.TrackList, needsSamples bool) bool {
-	if len(r.tracks) == 0 || len(tracks) == 0 {
-		return true
-	}
-	for key, hasSamples := range tracks {
-		if hasSamples && !r.tracks[key] {
-			return false
-		}
-	}
-	for key := range r.tracks {
-		if hasSamples, isDeclared := tracks[key]; !isDeclared || needsSamples && !hasSamples {
-			return false
-		}
-	}
-	return true
 }
 
 // buildEntry returns the entry of listed, if the archive may lack the segments from gapStart.

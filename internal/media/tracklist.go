@@ -1,6 +1,9 @@
 package media
 
-import "fmt"
+import (
+	"crypto/sha256"
+	"fmt"
+)
 
 // TrackList has a key for each audio and video track that a segment declares. Its value is false if the segment has no
 // sample of that track. Keys are opaque, and equal if players can continue one track with the other: in MPEG-TS they cover the PID
@@ -33,7 +36,7 @@ func (l TrackList) addMP4Tracks(initialization []byte) {
 	for boxType, track := range iterateBoxes(findBox(initialization, "moov")) {
 		if boxType == "trak" {
 			id, timescale := readWordAfterTimes(findBox(track, "tkhd")), readWordAfterTimes(findBox(track, "mdia", "mdhd"))
-			l[fmt.Sprintf("%d %d %s", id, timescale, findBox(track, "mdia", "minf", "stbl", "stsd"))] = true
+			l[fmt.Sprintf("%d %d %s", id, timescale, sha256.Sum256(findBox(track, "mdia", "minf", "stbl", "stsd")))] = true
 		}
 	}
 }

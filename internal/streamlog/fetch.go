@@ -88,6 +88,22 @@ func (s *Service) ServeSegment(writer http.ResponseWriter, request *http.Request
 	return api.ConvertReadError(err, number)
 }
 
+// InspectSegment calls inspect with the body of a segment. The read has the priority, the memory limit and the timeout of a
+// window fetch of request.
+func (s *Service) InspectSegment(request *http.Request, stream, rendition string, number uint64, inspect func(body []byte)) error {
+	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	defer cancel()
+	key := segmentKey{stream: stream, rendition: rendition, number: number}
+	address := admission.GetAddressKey(s.options.GetClientAddress(request))
+	err := s.windowFetches.useSegment(ctx, key, address, func(ctx context.Context) (*segment.Segment, error) {
+		return s.readSegment(ctx, &logpb.ReadRequest{Stream: stream, Rendition: rendition, Number: number, LowPriority: true})
+	}, func(_ context.Context, saved *segment.Segment) error {
+		inspect(saved.Body)
+		return nil
+	})
+	return api.ConvertReadError(err, number)
+}
+
 // checkFetchedRendition returns the reason why saved does not answer a fetch of the rendition name, or nil.
 func checkFetchedRendition(saved segment.Info, name string) error {
 	switch {

@@ -24,6 +24,16 @@ type listedWindow struct {
 	Window
 	listing   segment.Listing
 	listCount atomic.Int64
+	bodies    map[uint64][]byte
+	readErr   error
+	readCount atomic.Int64
+}
+
+func (w *listedWindow) InspectSegment(_ *http.Request, _, _ string, number uint64, inspect func([]byte)) error {
+	if w.readCount.Add(1); w.readErr == nil {
+		inspect(w.bodies[number])
+	}
+	return w.readErr
 }
 
 func (w *listedWindow) ListPlayableWindow(context.Context, string, string) (segment.Listing, error) {

@@ -37,7 +37,10 @@ func (s *service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	if name != "" && !slices.ContainsFunc(selected, func(listed api.WindowSegment) bool { return listed.Rendition == name }) {
 		return api.NewProblem(http.StatusNotFound, api.ProblemRenditionUnknown, "rendition is %q, which no broadcast of that time has", name)
 	}
-	playlist := vod.FormatPlaylist(buildEntries(selectLastContainer(selected), query.Get(api.QuerySignature)))
+	if selected, err = s.selectJoinableSegments(request, selected); err != nil {
+		return err
+	}
+	playlist := vod.FormatPlaylist(buildEntries(selected, query.Get(api.QuerySignature)))
 	header := writer.Header()
 	header.Set("Content-Type", vod.ContentType)
 	header.Set("Content-Length", strconv.Itoa(len(playlist)))
@@ -57,15 +60,6 @@ func parseRange(query url.Values) (start, end time.Time, err error) {
 	return start, end, err
 }
 
-// selectLastContainer omits the segments before the last change of container, because no tag ends EXT-X-MAP.
-func selectLastContainer(segments []api.WindowSegment) []api.WindowSegment {
-	first := len(segments) - 1
-	for first > 0 && vod.IsMP4(segments[first-1].ContentType) == vod.IsMP4(segments[first].ContentType) {
-		first--
-	}
-	return segments[first:]
-}
-
 // buildEntries copies signature to each URI, because players copy no query to a relative one.
 func buildEntries(segments []api.WindowSegment, signature string) (entries []vod.Entry) {
 	for index, listed := range segments {
@@ -81,7 +75,7 @@ func buildEntries(segments []api.WindowSegment, signature string) (entries []vod
 		}
 		entry := vod.Entry{
 			URI: buildURI(segmentStem + vod.GetExtension(listed.ContentType)), ProgramTime: listed.ProgramTime, Duration: listed.GetDuration(),
-			Discontinuity: index == 0 || listed.Discontinuity || listed.PreviousNumber != segments[index-1].Number,
+			Discontinuity: index == 0 || followsDiscontinuity(segments, index),
 		}
 		if entry.Discontinuity && vod.IsMP4(listed.ContentType) {
 			entry.MapURI = buildURI(initializationName)

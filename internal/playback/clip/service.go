@@ -31,6 +31,8 @@ type Window interface {
 	ListPlayableWindow(ctx context.Context, stream, selector string) (segment.Listing, error)
 	// ServeSegment answers a window fetch with the result of selectBody. It returns an error only if it has written nothing.
 	ServeSegment(writer http.ResponseWriter, request *http.Request, selectBody func(*segment.Segment) ([]byte, error)) error
+	// InspectSegment calls inspect with the body of a segment, within the limits of a window fetch of request. It has its own timeout.
+	InspectSegment(request *http.Request, stream, rendition string, number uint64, inspect func(body []byte)) error
 }
 
 type service struct {
@@ -39,6 +41,7 @@ type service struct {
 	// listedAt has the start time of each listing of the last minListInterval, by its key in listings.
 	listedAt  sync.Map
 	selectors selectorTable
+	cache     descriptionCache
 }
 
 // RegisterRoutes adds the routes of a server to mux.

@@ -1,0 +1,86 @@
+package clip
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/media"
+	"bitlark.example/bitlark/internal/media/mediatest"
+)
+
+// encodeSegment returns 2 s of media with the output options of ffmpeg.
+func encodeSegment(t *testing.T, options string) []byte {
+	return mediatest.RunFFmpeg(t, nil, append(mediatest.BuildEncoderArguments(2, false), strings.Fields(options+" -")...)...)
+}
+
+// newWindowOfBroadcasts has one segment for each of bodies. Each has a discontinuity, unless its body is nil.
+func newWindowOfBroadcasts(contentType string, bodies ...[]byte) *listedWindow {
+	window := newWindow()
+	window.listing.Segments, window.bodies = window.listing.Segments[:len(bodies)], make(map[uint64][]byte)
+	for index, body := range bodies {
+		info := &window.listing.Segments[index]
+		info.ContentType, info.Discontinuity, window.bodies[info.Number] = contentType, body != nil, body
+	}
+	return window
+}
+
+func TestClipJoinsNoBroadcastsWithDifferentTracks(t *testing.T) {
+	video, both := encodeSegment(t, "-an -f mpegts"), encodeSegment(t, "-f mpegts")
+	for name, test := range map[string]struct {
+		bodies   [][]byte
+		expected string
+	}{
+		"an added track":            {[][]byte{video, both}, "2.ts"},
+		"a removed track":           {[][]byte{both, nil, video, nil}, "3.ts 4.ts"},
+		"the same tracks":           {[][]byte{both, nil, both}, "1.ts 2.ts | 3.ts"},
+		"a restart after a change":  {[][]byte{video, both, both}, "2.ts | 3.ts"},
+		"a return to former tracks": {[][]byte{both, video, both}, "3.ts"},
+	} {
+		window := newWindowOfBroadcasts(media.ContentTypeMPEGTS, test.bodies...)
+		if actual := describeClip(newHandler(window), formatRange(0, 20)); actual != test.expected {
+			t.Errorf("%s: clip = %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestClipJoinsNoBroadcastsWhoseMP4TimestampsRestart(t *testing.T) {
+	const options = " -f mp4 -use_editlist 0 -avoid_negative_ts disabled -movflags +frag_keyframe+empty_moov+default_base_moof+frag_discont"
+	early, middle, late := encodeSegment(t, options), encodeSegment(t, "-output_ts_offset 30"+options), encodeSegment(t, "-output_ts_offset 60"+options)
+	window := newWindowOfBroadcasts(media.ContentTypeMP4, early, late, middle, late)
+	window.listing.Segments[1].Discontinuity = false
+	if actual, expected := describeClip(newHandler(window), formatRange(0, 20)), "3/init.mp4 3.m4s | 4/init.mp4 4.m4s"; actual != expected {
+		t.Errorf("clip = %q, expected %q", actual, expected)
+	}
+}
+
+func TestClipReadsOnlyTheSegmentsAtADiscontinuityAndEachOnce(t *testing.T) {
+	window := newWindow()
+	window.listing.Segments[4].Discontinuity = true
+	handler := newHandler(window)
+	if describeClip(handler, formatRange(10, 20)); window.readCount.Load() != 0 {
+		t.Errorf("read count = %d, expected 0 for a clip within one broadcast", window.readCount.Load())
+	}
+	var requests sync.WaitGroup
+	for range 20 {
+		requests.Go(func() { describeClip(handler, formatRange(0, 20)) })
+	}
+	if requests.Wait(); window.readCount.Load() != 2 {
+		t.Errorf("read count = %d, expected 2 for the segments 1 and 5", window.readCount.Load())
+	}
+}
+
+func TestClipIsRefusedOnlyWhileASegmentAtADiscontinuityIsUnreadable(t *testing.T) {
+	window := newWindow()
+	window.listing.Segments[1].Discontinuity = true
+	window.readErr = api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "no holder answers")
+	handler := newHandler(window)
+	for _, expected := range []string{"status 503", "1.ts | 2.ts"} {
+		if actual := describeClip(handler, formatRange(2, 6)); actual != expected {
+			t.Errorf("clip = %q, expected %q", actual, expected)
+		}
+		window.readErr = nil
+	}
+}
