@@ -31,4 +31,4 @@ If its input loses 24 s, ffmpeg cuts one segment of 26 s with the gap inside. Th
 No playlist can mark that gap: `EXT-X-DISCONTINUITY` stands between two segments (RFC 8216, 4.3.2.3), and the player parses each segment in one call. The server would have to cut, rewrite or withhold a saved segment,
 which other players can play. A gap between two segments needs the publisher's `Bitlark-Discontinuity`, which `bitlark publish` sends only for a gap of over 10 s, because a shorter one may be a long frame.
 
-`TestChromiumPlayerContinuesAfterAGapInsideASegment` is an expected failure.
+`TestChromiumPlayerContinuesAfterAGapInsideASegment` is an expected failure. The player [stops at a plain web server too](faults-of-stock-players.md).

@@ -1,9 +1,17 @@
-# `clip.m3u8` joins broadcasts with different tracks (open)
+# `clip.m3u8` joined broadcasts with different tracks
 
-**Found by** reading the code. The effect on players has not been measured.
+**Found by** reading the code. **Fixed.** The effect on players was measured only for recordings.
 
-**Cause.** `selectLastContainer` ends a clip only at a change of container. A recording also ends at a change of tracks or a restart of MP4 timestamps, but a window's listing shows neither.
+**Cause.** A clip began at the last change of container. A recording also begins at a change of tracks or a restart of MP4 timestamps, but a window's listing shows neither.
 
-**Next step.** Read the segments on both sides of each discontinuity, and apply the rule of recordings. No fix has been tried.
+**Fix.** The server reads the clip's first segment, each that follows a discontinuity, and in MP4 its predecessor. It applies the rules of recordings, which are now in `media`, and lists the last run of segments.
 
-**Test.** `TestClipJoinsNoBroadcastsWithDifferentTracks`, an expected failure. It covers the tracks, not the timestamps.
+| Option | Why not |
+|---|---|
+| Start at the last discontinuity | Each loss and each restart of MPEG-TS would shorten a clip that plays well |
+| Store the tracks with each segment | Every save would pay for it, and stored windows lack them |
+
+**Cost.** None without a discontinuity. Otherwise a server reads each of those segments once in 5 minutes, eight at a time, within the limits of window fetches. The clip gets 503 while one is unreadable.
+A clip across a restart of MP4 timestamps now omits the earlier broadcast, also for hls.js, which could play both.
+
+**Tests.** `TestClipStartsAtTheLastChangeOfTracks`, and `join_test.go` in `internal/playback/clip`.

@@ -74,6 +74,6 @@ server: after a move, the pathway's URL still names the first one, and the brows
 
 ## GStreamer and the timestamps of fMP4
 
-**Open.** `playbin` waits at a join for the first timestamp, and `playbin3` freezes when a restart sets the timestamps back: `TestGStreamerJoinsAnOldFMP4Broadcast`, `TestGStreamerContinuesAfterTheRestartOfAnFMP4Broadcast`.
+**[The player's fault](faults-of-stock-players.md).** `playbin` waits at a join for the first timestamp, and `playbin3` freezes when a restart sets the timestamps back: `TestGStreamerJoinsAnOldFMP4Broadcast`, `TestGStreamerContinuesAfterTheRestartOfAnFMP4Broadcast`.
 The playlist has the `EXT-X-DISCONTINUITY` that RFC 8216, 4.3.2.3, requires. [Eight variants on a mock server](hls-playback.md#gstreamer-and-fragmented-mp4) showed that only rewritten timestamps help, and that entry says why the server does not rewrite them.
 A join would need them rewritten for each session.

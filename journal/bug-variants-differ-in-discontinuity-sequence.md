@@ -31,3 +31,13 @@ A second attempt, by reasoning, found no rule without that delay. Once a leading
 | With a tag, and two tags in a row in the others at the shared discontinuity | The same rule of RFC 8216, 6.2.4, for those segments. It should align hls.js, but no player was tried |
 | Without a tag | The loss has no marker, and a new format has the wrong map |
 | As a gap | Saved media is skipped. This is the present choice |
+
+A third attempt measured the entry without a tag, on a plain web server with one variant. The playlist omitted 4 s, listed the next segment in one of three ways, and then had the shared discontinuity. One run of 26 s each:
+
+| Entry | hls.js 1.7 | Chromium 156's own |
+|---|---|---|
+| As a gap | No pause | Pauses for 2.1 s |
+| Without a tag | Pauses for 4.0 s | Stops |
+| Without a tag, with restarted timestamps | Pauses for 10.9 s | Stops |
+
+So the gap stays. Listing the short segment as the gap instead would still omit saved media, and would not cover a publisher's own discontinuity. It was not built.

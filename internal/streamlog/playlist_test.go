@@ -135,7 +135,7 @@ func TestTargetDurationOutlastsTheLossOfItsSegmentWithBothHolders(t *testing.T) 
 	})
 }
 
-// GStreamer's playbin3 stops at a jump of the media sequence numbers.
+// On low-latency.m3u8, Shaka Player stops at a jump of the media sequence numbers.
 func TestMediaSequenceNumbersStayConsecutiveAcrossARestartOfBothHolders(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2)

@@ -16,6 +16,7 @@
 // # Files of a session
 //
 //	NUMBER.ts, NUMBER.m4s  a segment; NUMBER.INDEX.ts or .m4s is one of its parts
+//	NUMBER.gap.ts or .m4s  a filler before a jump, which gets 404
 //	init-N.mp4             the initialization section of discontinuity sequence N
 //	steering.json          two backup servers in the viewer's region, and one in another
 //

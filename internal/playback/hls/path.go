@@ -46,6 +46,8 @@ type sessionPath struct {
 	partTarget time.Duration
 	// isChromium is true for Chromium's own player, by the request's headers.
 	isChromium bool
+	// needsFillers is true for a player that passes a jump of the media sequence numbers only with fillers.
+	needsFillers bool
 	// query is that of the request, and read-only.
 	query url.Values
 }
@@ -98,6 +100,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	path.viewerID, path.targetDuration = claims.ViewerID, time.Duration(parseQueryNumber(path.query, queryTargetDuration, 8))*time.Second
 	path.startNumber, path.isChromium = parseQueryNumber(path.query, queryStartNumber, 64), isChromiumPlayer(request)
 	path.partTarget = parsePartTarget(path.query)
+	path.needsFillers = needsFillers(request)
 	return path, claims, nil
 }
 

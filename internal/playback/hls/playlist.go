@@ -77,7 +77,11 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 			playlist = append(playlist, "#EXT-X-GAP\n"...)
 		}
 		playlist = strconv.AppendFloat(append(playlist, "#EXTINF:"...), info.Duration.Seconds(), 'f', 3, 64)
-		playlist = append(append(strconv.AppendUint(append(append(playlist, ",\n"...), names.prefix...), info.Number, 10), names.suffix...), '\n')
+		playlist = strconv.AppendUint(append(append(playlist, ",\n"...), names.prefix...), info.Number, 10)
+		if isFiller(info) {
+			playlist = append(playlist, fillerInfix...)
+		}
+		playlist = append(append(playlist, names.suffix...), '\n')
 	}
 	if listed.hasEnded {
 		return append(playlist, "#EXT-X-ENDLIST\n"...)

@@ -94,6 +94,9 @@ func (c *catalog) continuePlaylist(path sessionPath, snapshot *replica.Snapshot,
 		firstNumber: max(listed.infos[0].Number, previous.firstNumber), lastNumber: max(newest.Number, previous.lastNumber), targetDuration: listed.targetDuration, isLive: isLive, listedAt: index.usedAt,
 		skips: skips, partTarget: listed.parts.target,
 	}
+	if isLive && path.needsFillers {
+		listed.infos = index.prependFillers(path, listed.infos)
+	}
 	return listed, nil
 }
 

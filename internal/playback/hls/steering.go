@@ -170,10 +170,15 @@ func newBackupPathway(signer *token.Signer, path sessionPath, claims token.Claim
 	return pathway{backup.PublicURL, path}
 }
 
+// isBrowserScript reports whether request is from a script in a browser. Chromium's own player sends Range.
+func isBrowserScript(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Mozilla/") && request.Header.Get("Range") == ""
+}
+
 // selectBackupPathways returns listedPathways for a script in a browser, because Shaka Player ignores
 // pathway clones. Other players get none: ffmpeg would download from every variant.
 func (s *Service) selectBackupPathways(request *http.Request, path sessionPath, claims token.Claims) (pathways []pathway) {
-	if !strings.HasPrefix(request.UserAgent(), "Mozilla/") || request.Header.Get("Range") != "" {
+	if !isBrowserScript(request) {
 		return nil
 	}
 	audience, claims := s.describeAudience(path.key, claims.Server), extendClaims(time.Now(), claims)

@@ -48,8 +48,7 @@ func (co *coordinator) hasPairOutlastedColdStart() bool {
 // continuesOpenSegment reports whether a jump of record would abandon a number that has saved parts or renditions.
 func continuesOpenSegment(record metadata.StreamRecord) bool {
 	tail := record.Tail
-	return (tail.Open != nil || (tail.Multiplex != nil && len(tail.Multiplex.Pending) > 0)) &&
-		tail.BroadcastID == record.BroadcastID && record.GetFirstPosition() == tail.GetPosition()+1
+	return hasUnclosedNumber(tail) && tail.BroadcastID == record.BroadcastID && record.GetFirstPosition() == tail.GetPosition()+1
 }
 
 func (s *stream) isJumpDeferred() bool { return s.record.DeferredMinimum != 0 }

@@ -88,13 +88,20 @@ func (co *coordinator) buildPlaylistState(next metadata.StreamRecord, duration t
 	if sequence := max(state.ReservedSequenceLimit, tail.GetMediaSequence()) + maxSequenceJump; next.FirstNumber-
 		state.SequenceOffset > sequence {
 		// Positions that have run ahead of the numbers cause such a jump too, but a rolled-back disk may then hide segments.
-		if isAtMinNumber := next.FirstNumber > co.stream.record.ReservedLimit+1; isAtMinNumber && tail.Number != 0 && isTailKnown {
+		// An abandoned number leaves a jump in any case. Players pass it only if unused numbers precede the next segment.
+		isAtMinNumber := next.FirstNumber > co.stream.record.ReservedLimit+1
+		if isAtMinNumber && tail.Number != 0 && isTailKnown && !hasUnclosedNumber(tail) {
 			sequence = tail.GetMediaSequence() + 1
 		}
 		state.SequenceOffset = next.FirstNumber - sequence
 	}
 	state.ReservedSequenceLimit = next.ReservedLimit - next.PositionOffset - state.SequenceOffset
 	return state
+}
+
+// hasUnclosedNumber reports whether a number has saved parts or renditions after tail, but is not closed.
+func hasUnclosedNumber(tail metadata.EntryHeader) bool {
+	return tail.Open != nil || (tail.Multiplex != nil && len(tail.Multiplex.Pending) > 0)
 }
 
 // recordMaxDuration stores a rise of the segment duration. No save waits for it, because saves outlast the metadata store.

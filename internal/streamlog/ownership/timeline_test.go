@@ -67,6 +67,22 @@ func TestMediaSequenceNumbersOmitTheJumpToAMinimumNumber(t *testing.T) {
 	}
 }
 
+// GStreamer's playbin3 and video.js stop at a gap that directly follows their last segment.
+func TestAbandonedNumberIsFollowedByUnusedMediaSequenceNumbers(t *testing.T) {
+	const minNumber, reservedLimit = 1_800_000_000_000_000, 86_400
+	for name, tail := range map[string]metadata.EntryHeader{
+		"open segment":   {Section: metadata.Section{Open: &metadata.OpenSegment{}}},
+		"pending number": {Multiplex: &metadata.Multiplex{Pending: []metadata.PendingNumber{{Number: 40}}}},
+	} {
+		next := metadata.StreamRecord{BroadcastID: "a", FirstNumber: minNumber, ReservedLimit: minNumber + reservedLimit, Tail: tail}
+		next.Tail.Number, next.Playlist.ReservedSequenceLimit = 40, reservedLimit
+		state := newTestStream().coordinator.buildPlaylistState(next, DefaultDuration)
+		if actual, expected := next.FirstNumber-state.SequenceOffset, uint64(reservedLimit+maxSequenceJump); actual != expected {
+			t.Errorf("%s: media sequence number = %d, expected %d", name, actual, expected)
+		}
+	}
+}
+
 // A playlist that lists both segments has one tag between them, and a later playlist must have the same count.
 func TestForcedFailoverWithConsecutiveMediaSequenceNumbersIsOneDiscontinuity(t *testing.T) {
 	next := segment.Info{Number: 1e15 + 41, Discontinuity: true, Timeline: segment.Timeline{SequenceOffset: 1e15}}
