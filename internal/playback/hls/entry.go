@@ -77,7 +77,7 @@ func (s *Service) serveEntry(writer http.ResponseWriter, request *http.Request) 
 }
 
 // waitForStart returns the newest segments, at least one. It waits for a young broadcast to have
-// initialSegmentCount of them, as long as its segments arrive on time and until holdUntil. A player of parts needs only one.
+// initialSegmentCount of them, as long as its segments arrive on time and until holdUntil. A player of MPEG-TS parts needs only one.
 func (s *Service) waitForStart(ctx context.Context, session Session, viewer delivery.SessionRequest, route string, holdUntil time.Time) (*replica.Snapshot, []segment.Info, error) {
 	if route != api.RouteHLSLowLatency {
 		session.PrefetchPredecessors()
@@ -94,7 +94,9 @@ func (s *Service) waitForStart(ctx context.Context, session Session, viewer deli
 			}
 			continue
 		}
-		if newest := snapshot.GetNewest(); route == api.RouteHLSLowLatency && newest != nil && newest.PartCount > 0 && !snapshot.Ended {
+		// Shaka Player searches three entries of MP4 for captions, and fails if one is the open segment.
+		newest := snapshot.GetNewest()
+		if route == api.RouteHLSLowLatency && newest != nil && newest.PartCount > 0 && !isMP4(newest.Info) && !snapshot.Ended {
 			return snapshot, []segment.Info{newest.Info}, nil
 		}
 		var infos []segment.Info

@@ -190,3 +190,17 @@ func TestMoveOfALowLatencySessionKeepsItsDirectiveAndIsNotCached(t *testing.T) {
 		t.Errorf("the moved session's playlist is\n%s\nexpected blocking reloads", actual)
 	}
 }
+
+func TestLowLatencySessionOfMP4StartsWithThreeSegments(t *testing.T) {
+	for contentType, expectedFirst := range map[string]int{"video/mp2t": 5, "video/mp4": 3} {
+		f := newFixture(t)
+		for range 5 {
+			f.savePartedSegment()
+			f.saved[len(f.saved)-1].ContentType = contentType
+		}
+		entry := f.sendGet("/hls/show/low-latency.m3u8").Body.String()
+		if expected := fmt.Sprintf("/%d/east/media.m3u8?part_target=500", expectedFirst); !strings.Contains(entry, expected) {
+			t.Errorf("entry of %s = %s, expected a URL that ends with %s", contentType, entry, expected)
+		}
+	}
+}
