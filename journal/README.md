@@ -58,6 +58,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [failure-traces](failure-traces.md): What the remaining failures at peak were
 - [fault-runs-with-parts](fault-runs-with-parts.md): The fault workloads with parts
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
+- [faults-of-stock-players](faults-of-stock-players.md): Four stops that are the player's fault
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
@@ -218,7 +219,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-canceled-upload-saved](bug-canceled-upload-saved.md): A canceled upload was saved without `ErrOutcomeUnknown`
 - [bug-checker-excuses](bug-checker-excuses.md): The checkers excused more than the promises do
 - [bug-chromium-stops-after-backlog](bug-chromium-stops-after-backlog.md): Chromium's own player stopped after a broadcaster's silence (partly open)
-- [bug-clip-joins-different-tracks](bug-clip-joins-different-tracks.md): `clip.m3u8` joins broadcasts with different tracks (open)
+- [bug-clip-joins-different-tracks](bug-clip-joins-different-tracks.md): `clip.m3u8` joined broadcasts with different tracks
 - [bug-clock-step-skips](bug-clock-step-skips.md): A forward clock step skipped segments or dropped a viewer (partly open)
 - [bug-cold-start-after-compaction](bug-cold-start-after-compaction.md): A member that was down across a compaction caused a cold start
 - [bug-competitor-at-failover](bug-competitor-at-failover.md): A competitor replaced a broadcast when the owner paused
@@ -367,6 +368,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
 - [bug-players-late-after-a-backlog](bug-players-late-after-a-backlog.md): HLS players of a full server stayed late after a stall
+- [bug-players-stop-at-a-jump](bug-players-stop-at-a-jump.md): `playbin3` stopped, and Shaka Player paused, at a jump of the media sequence numbers
 - [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
 - [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
 - [bug-probe-replay-exhausts-memory](bug-probe-replay-exhausts-memory.md): 8 MB from one broadcaster crashed the ingress
@@ -435,6 +437,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-second-restore-revokes-old-key](bug-second-restore-revokes-old-key.md): A second restore revokes a valid key of 074a7c2
 - [bug-second-start-skips-takedown-recovery](bug-second-start-skips-takedown-recovery.md): A second start skipped the takedown recovery
 - [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
+- [bug-shaka-cannot-start-low-latency-mp4](bug-shaka-cannot-start-low-latency-mp4.md): Shaka Player could not start `low-latency.m3u8` with fMP4
 - [bug-short-calls-lose-bodies](bug-short-calls-lose-bodies.md): A Go viewer with short calls got no segment
 - [bug-slow-disk-alert](bug-slow-disk-alert.md): `BitlarkDiskSlow` fired at 150 ms
 - [bug-slow-etcd-started-no-broadcast](bug-slow-etcd-started-no-broadcast.md): No broadcast started if each call to etcd took over 3 s
