@@ -253,3 +253,163 @@ The trivial program ran on three hosts of the rehearsal. They took 7.4 to 9.8 µ
 **Question.** The run above showed that stalled hosts make the tail. Since then the servers have become [cheaper](lower-costs.md), the directory avoids slow ones, and a server refuses starts on full cores.
 Do these reduce the violations and the raids' p99 at full size, or do the two new rules move work back and forth when some hosts always stall? On one machine, all servers share their stalls and there is one region's worth of them.
 The commands and the hosts' sizes are the same, so no rehearsal precedes the run.
+
+Measured at 3f1acc28, once with seed 1, on other machines of the same sizes, for 412 core-hours. A first launch had a wrong flag, and started no node.
+
+| | f78689c3 | 3f1acc28 |
+|---|---|---|
+| Violations; target 0 | 618,509; invalid | **80,652**; invalid |
+| Raid join p99, ms; target 300 | 1,233 and 2,227 | **515 and 1,184** |
+| Fetches without an answer | 308 of 266,442 | 0 of 265,985 |
+| Segments that publishers gave up | 5,889 | 17 |
+| Undecided failures | 492 | 0 |
+| The product's cores; over the limit | 444; 15.0 | 324; 11.6 |
+| Busy; stolen cores of a host | 3.0; 0.7 | 2.5; 0.6 |
+| From outside, median; busiest: first raid | 75%; 89% | 67%; 80% |
+| The same in the partition | 79%; 92% | 70%; 85% |
+
+Both targets are still missed. The run is invalid because a load worker was up to 5.2 s late. The violations are 54,174 drops, 15,460 skips, 7,346 late deliveries and 3,672 late saves, and faults excused 176,647 more.
+No segment was lost, no number had two contents, and there was no disorder or missing marker. The machines differ, so this is no controlled comparison, and it does not separate the changes' gains.
+The load generator, which changed little, also took 14% less time.
+
+| Cores stolen in the host's worst 5 s | Hosts | Violations at its servers: all; the median host's | At its clients: all; median |
+|---|---|---|---|
+| Under 1 | 44 | 6,494; 94 | 5,541; 103 |
+| 1 to 2 | 97 | 9,642; 93 | 12,908; 99 |
+| 2 to 3 | 120 | 14,112; 88 | 26,203; 102 |
+| 3 to 6 | 47 | 46,726; 101 | 35,994; 131 |
+
+**The violations are now concentrated at few hosts.** About as many hosts stalled as before, but the median host had a tenth of the violations. The servers of 12 hosts had 60% of those that name a server.
+The first stall of a server still drops its viewers, because nothing predicts it. Viewers moved 851,673 times, and the raid's replicas reversed once, so no oscillation shows.
+
+**The cut-off region refused its new viewers for about 19 s.** In the partition, 12,314 joins were refused and their p99 was 16 s, although 13 regions had room. That region's admitted viewers got 96,394 refusals.
+The last pause, of a whole host, had a resume p99 of 12.3 s and a failover p99 of 8.6 s. Other hosts stalled at that time, and the results do not separate the two.
+
+The following tables have the definitions above, and the same limits.
+
+| Phase | Requests | Hosts | Limit | Half | 90% | Last | Why the last tenth were last | Unserved |
+|---|---|---|---|---|---|---|---|---|
+| fleet start | start | 355 | 4.99 | 11.01 | 11.22 | 11.75 | 35 x usual duration | 0 of 355 |
+| broadcast starts | first save | 308 | 40.50 | 42.32 | 42.86 | 43.40 | 18 x usual duration, 8 x waiting for others, 4 x slower machine | 0 of 60000 |
+| viewer ramp | join | 308 | 40.21 | 40.54 | 41.26 | 43.42 | 28 x slower machine, 2 x waiting for others | 0 of 2600000 |
+| 10 s raid+lookups | raid join | 308 | 60.21 | 60.20 | 60.33 | 61.03 | 25 x slower machine, 5 x waiting for others | 0 of 398000 |
+| 80 s pause | resume | 307 | 0.21 | 2.93 | 3.67 | 5.75 | 29 x slower machine, 1 x usual duration | 0 of 2497 |
+| 80 s pause | retried upload | 256 | 0.40 | 5.45 | 8.03 | 9.98 | 25 x usual duration | 0 of 570 |
+| 80 s pause | repair | 19 | 1.07 | 6.05 | 8.26 | 8.29 | 1 x waiting for others | 0 of 20 |
+| 90 s recovery | return | 1 | 1.28 | 1.28 | 1.28 | 1.28 | 1 x usual duration | 0 of 1 |
+| 90 s recovery | resume | 308 | 0.21 | 8.10 | 9.79 | 12.54 | 14 x slower machine, 14 x usual duration, 2 x waiting for others | 0 of 17524 |
+| 90 s recovery | retried upload | 280 | 0.40 | 6.87 | 9.54 | 11.63 | 18 x usual duration, 5 x slower machine, 5 x waiting for others | 0 of 1078 |
+| 90 s recovery | repair | 58 | 1.00 | 10.40 | 14.38 | 16.44 | 5 x waiting for others | 0 of 76 |
+| 125 s raid | raid join | 308 | 5.21 | 6.04 | 8.97 | 13.04 | 16 x slower machine, 14 x waiting for others | 0 of 398000 |
+| 155 s partition | resume | 308 | 0.21 | 15.87 | 17.06 | 31.15 | 27 x slower machine, 2 x waiting for others, 1 x fault | 60 of 256026 |
+| 155 s partition | retried upload | 308 | 0.40 | 10.17 | 12.35 | 14.16 | 14 x waiting for others, 9 x fault, 7 x slower machine | 0 of 14589 |
+| 155 s partition | repair | 308 | 1.00 | 28.16 | 37.38 | 48.45 | 8 x fault, 8 x waiting for others, 7 x usual duration | 0 of 460 |
+| 180 s recovery | return | 96 | 1.00 | 1.36 | 4.11 | never | 5 x fault, 4 x slower machine | 2 of 96 |
+| 180 s recovery | resume | 308 | 0.21 | 7.83 | 9.43 | 12.62 | 17 x usual duration, 7 x slower machine, 6 x waiting for others | 6 of 18413 |
+| 180 s recovery | retried upload | 308 | 0.40 | 9.34 | 10.58 | 11.95 | 27 x usual duration, 3 x slower machine | 0 of 3435 |
+| 180 s recovery | repair | 91 | 0.99 | 12.48 | 20.40 | 26.40 | 6 x waiting for others, 3 x slower machine | 0 of 137 |
+| 195 s pause | resume | 308 | 0.21 | 8.85 | 9.87 | 13.80 | 16 x waiting for others, 12 x slower machine, 1 x more work | 6 of 20082 |
+| 195 s pause | retried upload | 300 | 0.40 | 9.02 | 10.39 | 12.48 | 20 x usual duration, 8 x waiting for others, 2 x slower machine | 0 of 1409 |
+| 195 s pause | repair | 91 | 1.00 | 10.40 | never | never | 7 x waiting for others, 2 x slower machine | 13 of 119 |
+
+| Phase | raid join | join | resume | upload | retried upload | first save | key | lookup |
+|---|---|---|---|---|---|---|---|---|
+| broadcast starts |  |  |  | 201; 420 (689784) | 520; 600 (9) | 1088; 1918 (60000) | 1154; 1781 (60000) |  |
+| viewer ramp |  | 245; 635 (2600000) | 247; 4515 (1639) | 208; 525 (1286836) | 880; 2784 (3094) |  | 1090; 1379 (15) |  |
+| 0 s steady |  | 285; 738 (46889) | 692; 8090 (16533) | 206; 478 (298574) | 2717; 9734 (987) | 1038; 2616 (96) | 1054; 3754 (102) |  |
+| 10 s raid+lookups | 219; 513 (398000) | 288; 716 (329184) | 1798; 7827 (17947) | 207; 476 (2095332) | 788; 7072 (4991) | 1011; 1979 (577) | 1039; 1656 (574) | 26; 137 (600000) |
+| 80 s pause |  | 288; 716 (46790) | 181; 1511 (2497) | 209; 517 (299402) | 766; 1642 (570) | 996; 1898 (97) | 1077; 1758 (90) |  |
+| 90 s recovery |  | 289; 696 (46812) | 530; 5958 (17524) | 210; 478 (298622) | 1325; 6758 (1078) | 989; 1736 (90) | 1017; 1661 (99) |  |
+| 100 s leave |  | 291; 874 (117040) | 696; 8960 (10848) | 212; 568 (746928) | 830; 6406 (2788) | 1004; 1981 (226) | 1050; 1666 (231) |  |
+| 125 s raid | 226; 1182 (398000) | 291; 946 (140697) | 300; 2594 (22022) | 214; 585 (895099) | 1011; 3178 (4308) | 1065; 2362 (278) | 1064; 1766 (273) |  |
+| 155 s partition |  | 311; 16115 (117068) | 2262; 10074 (271738) | 241; 732 (733150) | 1110; 4557 (17297) | 1174; unserved (185) | 1110; 16691 (188) |  |
+| 180 s recovery |  | 299; 1121 (70449) | 1035; 7200 (20605) | 230; 692 (446356) | 1018; 7373 (3726) | 1113; 2925 (139) | 1075; 2650 (127) |  |
+| 195 s pause |  | 292; 867 (70262) | 198; 8019 (21166) | 222; 548 (448341) | 883; 8173 (1814) | 1015; 1747 (109) | 1038; 1734 (98) |  |
+
+| Phase | Joins | Count | Wait | Connection | Handshake | Lookup | Round trip | First copy | Queue | Body | Total |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| viewer ramp | join | 2600000 | 1.7 | 27.9 | 32.5 | 29.3 | 20.5 | 13.7 | 6.9e-05 | 146 | 271 |
+|  | slowest 1% | 27561 | 47.6 | 246 | 173 | 132 | 20.7 | 115 | 6.9e-05 | 158 | 892 |
+| 0 s steady | join | 46889 | 6.6 | 54.7 | 50.0 | 19.2 | 20.5 | 17.6 | 1e-05 | 146 | 315 |
+|  | slowest 1% | 485 | 479 | 1693 | 536 | 234 | 22.9 | 244 | 1e-05 | 221 | 3429 |
+| 10 s raid+lookups | raid join | 398000 | 1.8 | 27.6 | 31.8 | 0.9 | 20.5 | 8.9 | 0.00067 | 146 | 237 |
+|  | slowest 1% | 4046 | 47.1 | 280 | 163 | 40.4 | 21.1 | 109 | 0.00067 | 159 | 820 |
+| 80 s pause | join | 46790 | 1.7 | 42.9 | 49.5 | 20.5 | 20.5 | 15.9 | 0.0028 | 146 | 297 |
+|  | slowest 1% | 538 | 20.6 | 281 | 190 | 123 | 20.5 | 107 | 0.0028 | 155 | 896 |
+| 90 s recovery | join | 46812 | 3.3 | 45.1 | 49.4 | 20.5 | 20.5 | 16.8 | 0.0021 | 146 | 302 |
+|  | slowest 1% | 493 | 179 | 643 | 242 | 127 | 21.4 | 169 | 0.0021 | 176 | 1557 |
+| 100 s leave | join | 117040 | 3.2 | 48.0 | 53.4 | 22.9 | 20.5 | 18.2 | 0.0011 | 146 | 312 |
+|  | slowest 1% | 1321 | 128 | 525 | 305 | 173 | 20.8 | 178 | 0.0011 | 185 | 1515 |
+| 125 s raid | raid join | 398000 | 9.3 | 40.8 | 44.8 | 3.7 | 20.5 | 18.8 | 0.0056 | 146 | 284 |
+|  | slowest 1% | 4335 | 260 | 503 | 407 | 120 | 21.2 | 296 | 0.0056 | 166 | 1774 |
+| 155 s partition | join | 117057 | 763 | 67.2 | 72.1 | 45.5 | 24.5 | 27.0 | 2.7 | 163 | 1165 |
+|  | slowest 1% | 1180 | 16874 | 146 | 150 | 280 | 54.3 | 26.7 | 2.7 | 269 | 17803 |
+| 180 s recovery | join | 70449 | 6.9 | 58.2 | 60.9 | 27.1 | 21.3 | 24.8 | 0.056 | 150 | 349 |
+|  | slowest 1% | 780 | 350 | 770 | 372 | 226 | 31.9 | 179 | 0.056 | 215 | 2144 |
+| 195 s pause | join | 70262 | 5.2 | 48.0 | 53.0 | 22.0 | 20.5 | 19.6 | 0.022 | 147 | 315 |
+|  | slowest 1% | 755 | 255 | 654 | 291 | 165 | 21.1 | 189 | 0.022 | 228 | 1803 |
+
+| Phase | Seconds | Computing | Sending | Other kernel | Disk | Stolen | Idle | Run queue | Commit |
+|---|---|---|---|---|---|---|---|---|---|
+| fleet start | 11.2 | 6.9 | 0.42 | 11.9 | 0.17 | 4.5 | 76.1 | 3.5 | 0 |
+| broadcast starts | 42.9 | 4.7 | 3.1 | 8.1 | 2.8 | 9.0 | 72.3 | 7.0 | 2.7 |
+| viewer ramp | 41.3 | 15.8 | 5.8 | 17.7 | 2.6 | 11.7 | 46.4 | 24.5 | 3.3 |
+| 0 s steady | 10.0 | 14.5 | 6.0 | 17.6 | 2.7 | 10.3 | 48.9 | 21.8 | 2.9 |
+| 10 s raid+lookups | 60.3 | 16.1 | 6.2 | 18.7 | 2.6 | 10.2 | 46.2 | 24.9 | 3.0 |
+| 80 s pause | 8.0 | 16.5 | 6.2 | 19.1 | 2.5 | 10.3 | 45.5 | 26.5 | 3.0 |
+| 90 s recovery | 9.8 | 16.4 | 6.3 | 19.1 | 2.6 | 10.8 | 44.7 | 26.0 | 3.1 |
+| 100 s leave | 25.0 | 17.0 | 6.3 | 19.1 | 2.6 | 11.8 | 43.2 | 27.6 | 3.4 |
+| 125 s raid | 9.0 | 20.9 | 6.7 | 20.9 | 2.3 | 10.6 | 38.6 | 34.4 | 3.4 |
+| 155 s partition | 17.1 | 22.2 | 7.0 | 22.4 | 2.7 | 10.9 | 34.9 | 37.9 | 4.0 |
+| 180 s recovery | 10.6 | 21.0 | 7.0 | 22.0 | 2.7 | 11.4 | 35.9 | 36.3 | 3.8 |
+| 195 s pause | 10.4 | 19.6 | 6.6 | 21.2 | 2.4 | 10.9 | 39.4 | 33.5 | 3.6 |
+
+| Phase | Servers | Directory nodes | etcd | Load generator | Test bed inside | Test bed outside | Product writes/s | Load writes/s | All TCP packets/s | Lost/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| fleet start | 19.6 (6.4) | 3.3 (0.76) | 1.9 (0.24) | 72.2 (8.2) | 0 | 21.6 | 32247 | 12.1 | 349276 | 20.1 |
+| broadcast starts | 99.2 (44.0) | 15.3 (6.8) | 6.5 (1.6) | 39.8 (19.4) | 8.8 | 162 | 275182 | 52142 | 2850336 | 1280 |
+| viewer ramp | 264 (375) | 15.4 (7.3) | 2.2 (0.35) | 160 (198) | 23.9 | 340 | 1465765 | 1013436 | 13329274 | 30459 |
+| 0 s steady | 260 (310) | 9.4 (4.2) | 2.8 (0.53) | 119 (128) | 23.2 | 369 | 1968409 | 1413453 | 15516443 | 13844 |
+| 10 s raid+lookups | 277 (365) | 12.1 (5.3) | 2.8 (0.69) | 140 (179) | 24.3 | 388 | 2133492 | 1555172 | 16956359 | 11155 |
+| 80 s pause | 286 (412) | 11.3 (5.0) | 2.7 (0.65) | 149 (259) | 25.0 | 386 | 2249786 | 1658449 | 17629206 | 8881 |
+| 90 s recovery | 295 (410) | 11.4 (6.2) | 2.9 (0.57) | 130 (175) | 24.8 | 395 | 2230306 | 1621768 | 17455608 | 14406 |
+| 100 s leave | 300 (477) | 11.4 (5.9) | 3.1 (0.84) | 146 (216) | 26.2 | 385 | 2153294 | 1536438 | 17225547 | 12956 |
+| 125 s raid | 309 (537) | 16.4 (7.5) | 3.0 (0.53) | 149 (254) | 26.3 | 410 | 2304261 | 1672133 | 18534647 | 18558 |
+| 155 s partition | 376 (937) | 17.4 (7.5) | 5.2 (1.3) | 166 (406) | 30.1 | 433 | 2602540 | 1735355 | 21060400 | 38480 |
+| 180 s recovery | 362 (827) | 24.0 (14.1) | 4.9 (0.77) | 145 (323) | 29.5 | 449 | 2611772 | 1681401 | 20761573 | 26802 |
+| 195 s pause | 334 (640) | 13.7 (5.7) | 3.3 (0.46) | 163 (364) | 28.3 | 422 | 2464632 | 1668546 | 19569626 | 18098 |
+
+| Role | Purpose | broadcast starts | 0 s steady | 10 s raid+lookups | 125 s raid | 155 s partition | 180 s recovery |
+|---|---|---|---|---|---|---|---|
+| server | delivery | 1589 | 98009 | 107118 | 117193 | 132624 | 130846 |
+| server | save | 32824 | 37884 | 38855 | 41681 | 53274 | 55539 |
+| server | scheduler | 24348 | 37635 | 38257 | 41686 | 48733 | 47389 |
+| server | socket writes | 7920 | 22168 | 23214 | 25016 | 27140 | 28350 |
+| server | handshakes | 2293 | 8517 | 12492 | 17827 | 20577 | 14596 |
+| server | replica | 2653 | 17210 | 16570 | 17599 | 22936 | 19199 |
+| server | link emulator | 3762 | 15552 | 16198 | 17958 | 20281 | 20345 |
+| server | peer transport | 7915 | 12983 | 13132 | 13888 | 18218 | 18250 |
+| server | garbage collection | 2863 | 8512 | 9822 | 13309 | 21513 | 20769 |
+| server | transport | 3372 | 4777 | 5600 | 7581 | 9858 | 8686 |
+| server | reports | 2030 | 3882 | 3835 | 4222 | 6791 | 5337 |
+| server | proofs | 449 | 4380 | 4231 | 4415 | 6568 | 5433 |
+| server | measurement | 2390 | 2733 | 2596 | 2635 | 2835 | 2713 |
+| directory | reports | 1401 | 2985 | 3976 | 5899 | 4595 | 9440 |
+| directory | scheduler | 2813 | 1888 | 2327 | 3152 | 3022 | 3658 |
+| directory | lookups | 2018 | 505 | 1310 | 1212 | 992 | 1614 |
+| metadata | etcd | 5928 | 2621 | 2708 | 2891 | 4517 | 4089 |
+| worker | clients | 12535 | 75867 | 84072 | 90451 | 96887 | 91072 |
+| worker | handshakes | 6730 | 9844 | 14556 | 20734 | 25114 | 17820 |
+| worker | scheduler | 15410 | 13441 | 17780 | 15630 | 15579 | 13737 |
+| worker | socket writes | 2256 | 16704 | 17382 | 18302 | 18675 | 17697 |
+| worker | link emulator | 1294 | 3908 | 4533 | 4637 | 5738 | 5302 |
+| worker | garbage collection | 0 | 612 | 3782 | 1442 | 6561 | 2357 |
+| worker | transport | 2898 | 2373 | 2701 | 2579 | 2818 | 2544 |
+
+| Operation | Least µs | System calls | Writes | Packets of both ends | Bytes | Measured µs | Measured writes | Ratio of µs |
+|---|---|---|---|---|---|---|---|---|
+| delivery | 7.4 | 2.0 | 1.0 | 2.0 | 822 | 114 | 1.1 | 15.4 |
+| save | 189 | 10.0 | 3.0 | 6.6 | 750 | 2334 | 11.1 | 12.3 |
+| copy | 5.7 | 2.0 | 1.0 | 1.5 | 364 | 329 | 2.4 | 57.7 |
+| handshake | 469 | 5.0 | 1.0 | 7.5 | 1811 | 808 | 1.0 | 1.7 |
+| cores | 28.0 |  |  |  |  | 324 |  | 11.6 |
