@@ -24,6 +24,11 @@ Seeded schedules of up to four overlapping crashes, with fences and busy links, 
 With the fix above, 7 of 3,000 did. In each, both holders were lost in a fence, and a former holder had the last copy.
 A former holder now offers its entries too, while etcd fails or a forced failover is overdue. None of the 3,000 schedules fails.
 
+## A regression
+
+The first version failed one of the long run's schedules with parts. After a restore, two servers fetched an offered entry that they already retained. The next epoch excluded it, and its deletion removed the retained entry from both logs.
+The guard of that deletion compared objects, and now compares keys (`TestOfferedEntryOfAnEarlierGenerationStaysInTheLog`).
+
 **Tests.** `TestNewHoldersFetchAnInterimCopy`, `TestLostInterimCopyIsReplacedUntilItExpires`, `TestDrainOfTheOnlyInterimCopyHandsItOver`, `TestFormerHolderCopiesItsWindowIfBothHoldersAreLostInAFence`
 and `TestRemainingSegmentsHaveTwoCopiesAMinuteAfterOverlappingLosses`. On processes, the reported case passes for a live and an ended broadcast, and the drain after a removal and after a restore (one run each).
 

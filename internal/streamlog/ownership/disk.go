@@ -203,7 +203,9 @@ func (w *window) replaceEntry(lost *entry) {
 func (w *window) deleteEntry(deleted *entry) {
 	s := w.stream
 	w.removeEntry(deleted)
-	if s.node.retainedEntries[streamPosition{s.name, deleted.GetPosition()}] != deleted {
+	// The window may have fetched a retained entry again. Both then are one entry of the log.
+	if retained := s.node.retainedEntries[streamPosition{s.name, deleted.GetPosition()}]; retained == nil ||
+		retained.getKey() != deleted.getKey() {
 		s.node.deleteFromLog(s.name, deleted)
 	}
 }

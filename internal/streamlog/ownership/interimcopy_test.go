@@ -140,3 +140,8 @@ func TestFormerHolderCopiesItsWindowIfBothHoldersAreLostInAFence(t *testing.T) {
 	}
 	sim.requireNoViolation(t)
 }
+
+// After the restore of this schedule, two servers fetch an offered entry that they retain, and their next epoch excludes it.
+func TestOfferedEntryOfAnEarlierGenerationStaysInTheLog(t *testing.T) {
+	runRollbackSchedule(1157 | partsSeedBit).requireNoViolation(t)
+}
