@@ -58,7 +58,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [failure-traces](failure-traces.md): What the remaining failures at peak were
 - [fault-runs-with-parts](fault-runs-with-parts.md): The fault workloads with parts
 - [fault-runs](fault-runs.md): Fault runs after the rebuild of delivery
-- [faults-of-stock-players](faults-of-stock-players.md): Four stops that are the player's fault
+- [faults-of-stock-players](faults-of-stock-players.md): Stops that are the player's fault
 - [ffmpeg-ingest](ffmpeg-ingest.md): Ingest from stock ffmpeg
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
