@@ -39,6 +39,15 @@ Measured: 360 broadcasts get 35% of their CPU time for 20 s. All runs are invali
 
 **The target of 10 s is still missed.** The first opening of each window remains, and so does the upload of a backlog of 15 s.
 
+## Regression: the loan was not returned
+
+Another independent, model-run test opened 100 connections a second from one address at the priority listener, and sent nothing. With a limit of 1,024 files, only 470 of 800 viewers were served.
+The priority listener returned a file only by closing a connection that had just finished a request. So it kept the unused ones, and closed those of working publishers after each response.
+
+That rule is deleted. A full public table now recalls one file for each new connection, and the priority table selects the victim as at its own limit. Files that can be recalled
+count as free when a server decides whether it is full. Running requests within their allowances are not recalled, so they can still keep the loan until they end.
+Borrowing is unchanged, and the measurement above was not repeated. In one run each, 800 of 800 viewers are served, and a working connection stays open beside 400 idle ones.
+
 ## Tests
 
-`TestSecondaryTableBorrowsUnusedFilesAndReturnsThem` and `TestLatePartsKeepTheirConnections`.
+`TestSecondaryTableBorrowsUnusedFilesAndReturnsThem`, `TestOneAddressAtSecondaryTableKeepsNoFileThatPrimaryNeeds` and `TestLatePartsKeepTheirConnections`.

@@ -15,7 +15,7 @@ With 5,000 unread fetches, one address also kept the 4,096 playback requests tha
 | A trusted proxy, or loopback | Nobody | It stands for many clients. A forwarding slot counts against the forwarded address |
 | Any other | Its address, above 8 | IPv6 is compared by /48, and then by /64, because one subscriber can have 65,536 of those |
 
-A client loses its connections without a request first, then the idle ones, and then the oldest request. The connections above the allowances count as free
+A client loses its idle connections first, and then the oldest request. The connections above the allowances count as free
 when a server decides whether it is full.
 
 **Rejected, without measurements.** A fixed cap shuts out a carrier's NAT on an idle server. A share without an allowance would close the second
@@ -27,11 +27,22 @@ Now none fails, and no viewer loses its connection. The 30 fetches get 200.
 **The first fix was incomplete.** A server shares its memory for window fetches by address, but saw all clients of a directory node as one. With unread fetches of
 200 segments, 62 of 74 fetches of another address still got 503. The directory node now passes the client's address on its peer connection, and 73 of 73 get 200.
 
+**It also made a regression,** which another independent, model-run test found. 600 addresses filled the table with two connections each that had sent no request.
+One address with ten keep-alive clients was then the largest client, and lost its connections without a request first: each one that had just been accepted.
+Its ffmpeg lost 8 of 14 files, and 17 requests of an admitted viewer were closed. There are two more rules now:
+
+- The connections without a request have their own allowance for each address. Those in use therefore never make a new one the victim.
+- If there are over twice as many connections without a request as there are above allowances, the oldest of them is replaced, and the largest client loses nothing.
+
+Always replacing the oldest without a request was rejected without a measurement: an address that fills the table with requests would close each handshake of the others.
+In one run, ffmpeg now saves 14 of 14 files, and no request fails. The first request of a connection moves it to another heap, whose cost was not measured.
+
 **Cost.** A live request locks its slot once more, and a connection that is not pinned updates a heap at each change of state. Among 20,000 addresses,
 the life of a connection with one request costs the table 1.6 to 2.0 µs instead of 0.8, and 232 bytes more.
 
-**Limits.** A newcomer at the flooding address competes with the flood. A client with more than an eighth as many addresses as the node has connections is not told from
+**Limits.** A newcomer at the flooding address competes with a flood of connections without a request. A client with more than a sixteenth as many addresses as the node has connections is not told from
 a crowd. One address can still pin four connections for each of its `max-slots-per-address`.
 
 **Tests.** `TestOneAddressKeepsOnlyTheConnectionsThatOthersDoNotNeed`, `TestNewcomerReplacesNoViewerUploadOrProxy`, `TestViewerPinsOnlyItsLatestConnections`,
-`TestSlowFetchesOfOneAddressDoNotBlockAnother`, `TestServerSeesTheClientAddressOfAForwardedFetch`, `TestSlotPinsItsConnectionUntilItsRemoval`, `TestFullPoolIsSharedEqually`.
+`TestSlowFetchesOfOneAddressDoNotBlockAnother`, `TestServerSeesTheClientAddressOfAForwardedFetch`, `TestSlotPinsItsConnectionUntilItsRemoval`, `TestFullPoolIsSharedEqually`,
+`TestConnectionsWithoutRequestDoNotBlockBusyAddress`, `TestLargestClientLosesIdleConnectionBeforeNewOne`.

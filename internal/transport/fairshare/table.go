@@ -18,8 +18,9 @@ const (
 
 // Client is the holder of an item. The zero value is exempt: it never loses one.
 type Client struct {
-	address netip.Addr
-	stream  string
+	address   netip.Addr
+	stream    string
+	isPending bool
 }
 
 // NewAddressClient returns the Client of an IPv4 address or an IPv6 /64. Loopback and the zero Addr are exempt.
@@ -32,6 +33,13 @@ func NewAddressClient(address netip.Addr) Client {
 
 // NewStreamClient returns the Client of the requests with a verified key of stream.
 func NewStreamClient(stream string) Client { return Client{stream: stream} }
+
+// MarkPending returns the Client of those items of c that are not in use yet. It has its own allowance,
+// so that the items in use do not make each new one the victim.
+func (c Client) MarkPending() Client {
+	c.isPending = c != Client{}
+	return c
+}
 
 func (c Client) maskAddress(prefixBits int) Client {
 	if c.address.Is6() {

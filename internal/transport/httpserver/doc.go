@@ -20,11 +20,12 @@
 // TLS handshakes wait in the kernel's listen backlog, in order of arrival and without a timeout, so one that its client
 // has closed costs no cryptography. The backlog holds 512 for each processor, up to net.core.somaxconn. The priority
 // listener has its own backlog, and no limit on handshakes. It may use 1/16 of the open files, and half of those that
-// the public listener does not need.
+// the public listener does not need. When that is full, each of its new connections recalls one, unless all are in use.
 //
 // At 7/8 of the limit of open files, a new connection replaces the one that has been idle for longest, which on a
 // server must be 10 s. Otherwise it replaces one of the client that exceeds its allowance by most (package fairshare), even
-// in a request, or else the oldest that has sent no request. Either may be itself. The connections of admitted viewers and of trusted
+// in a request. An address has a second allowance for connections that have sent no request. If there are over twice as many of those
+// as connections above allowances, the oldest is replaced instead. Either may be itself. The connections of admitted viewers and of trusted
 // proxies count against no client, and those of uploads against their stream. A server gets no redirects while under 1/32 of its
 // connections are free or replaceable.
 //

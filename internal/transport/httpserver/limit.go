@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -32,8 +31,7 @@ const (
 	stateClosed
 )
 
-// ConnectionTable bounds the connections of one listener. At the limit a new connection replaces
-// the one that has been idle for longest, or one of the client with the largest share, or else the oldest that has sent no request.
+// ConnectionTable bounds the connections of one listener. At the limit a new connection replaces another: see evictConnection.
 type ConnectionTable struct {
 	maxCount    int
 	minIdleTime time.Duration
@@ -105,7 +103,7 @@ func (t *ConnectionTable) NewSecondaryTable() *ConnectionTable {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	secondary := &ConnectionTable{maxCount: t.maxCount / (2 * (reservedFileDivisor - 1)), isTrustedProxy: t.isTrustedProxy}
-	t.loan = &fileLoan{}
+	t.loan = &fileLoan{borrower: secondary}
 	t.updateLoan()
 	secondary.loan, secondary.isSecondary = t.loan, true
 	return secondary
@@ -115,7 +113,7 @@ func (t *ConnectionTable) NewSecondaryTable() *ConnectionTable {
 func (t *ConnectionTable) IsFull() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.getLimit()
+	missingCount := t.countConnections() + t.maxCount/reservedConnectionDivisor + 1 - t.getLimit() - t.countRecallableFiles()
 	if missingCount <= t.shares.GetExcessCount() { // The idle connections may be the same ones, so the counts are not added.
 		return false
 	}
@@ -143,11 +141,25 @@ func (t *ConnectionTable) addConnection(added *connection) (evicted *connection)
 	if t.updateLoan(); t.countConnections() <= t.getLimit() {
 		return nil
 	}
+	return t.evictConnection()
+}
+
+// evictConnection removes the connection that has been idle for longest, or else one with a borrowed file, one of the largest
+// client, or the oldest without a request. It returns nil if each is in use and within its allowance. It requires t.mu.
+func (t *ConnectionTable) evictConnection() (evicted *connection) {
 	if evicted = t.byState[stateIdle].first; !t.isReplaceable(evicted) {
-		victim, _ := t.shares.SelectVictim()
-		evicted = cmp.Or(victim, t.byState[stateNew].first)
+		if recalled := t.recallFile(); recalled != nil {
+			return recalled
+		}
+		// Above twice the excess, most connections without a request are within their allowances, and outnumber the excess.
+		// A client that is slightly above its allowance is then not the cause of the shortage.
+		if evicted = t.byState[stateNew].first; t.byState[stateNew].length <= 2*t.shares.GetExcessCount() {
+			evicted, _ = t.shares.SelectVictim()
+		}
 	}
-	t.moveConnection(evicted, stateClosed)
+	if evicted != nil {
+		t.moveConnection(evicted, stateClosed)
+	}
 	return evicted
 }
 
@@ -159,7 +171,7 @@ func (t *ConnectionTable) setState(c *connection, state connectionState) bool {
 		return false
 	}
 	t.moveConnection(c, state)
-	return state != stateIdle || !t.isDraining && (!t.isSecondary || t.countConnections() <= t.getLimit())
+	return state != stateIdle || !t.isDraining
 }
 
 func (t *ConnectionTable) moveConnection(c *connection, state connectionState) {

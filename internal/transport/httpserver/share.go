@@ -17,6 +17,8 @@ type shareEntry struct {
 	// pinCount is the number of ConnectionPins that have the connection. It counts against client only without any.
 	pinCount int
 	counted  *fairshare.Entry[*connection]
+	// countedClient is the holder of counted.
+	countedClient fairshare.Client
 }
 
 // identifyClient returns the client of a new connection. A trusted proxy is exempt, because it stands for many.
@@ -29,22 +31,27 @@ func (t *ConnectionTable) identifyClient(socket net.Conn) fairshare.Client {
 	return fairshare.NewAddressClient(address)
 }
 
-// computeRank orders the connections of a client for replacement: those without a request, the idle ones, and then the others.
+// computeRank orders the connections of a client for replacement: the idle ones, and then the others.
 // Within each state the oldest is first. It requires t.mu.
 func (t *ConnectionTable) computeRank(state connectionState) int64 {
 	const changeCountBits = 60
 	t.changeCount++
-	return [...]int64{stateNew: 0, stateIdle: 1, stateActive: 2}[state]<<changeCountBits | t.changeCount
+	return [...]int64{stateNew: 0, stateIdle: 0, stateActive: 1}[state]<<changeCountBits | t.changeCount
 }
 
-// updateShare follows each change of the state or the pins of c. It requires t.mu.
+// updateShare follows each change of the state, the client or the pins of c. It requires t.mu.
 func (t *ConnectionTable) updateShare(c *connection) {
+	client := c.share.client
+	if c.entry.state == stateNew {
+		client = client.MarkPending()
+	}
 	switch share := &c.share; {
 	case share.pinCount > 0 || c.entry.state == stateClosed:
 		t.shares.RemoveEntry(share.counted)
 		share.counted = nil
-	case share.counted == nil:
-		share.counted = t.shares.AddItem(share.client, c, t.computeRank(c.entry.state))
+	case share.counted == nil || share.countedClient != client:
+		t.shares.RemoveEntry(share.counted)
+		share.counted, share.countedClient = t.shares.AddItem(client, c, t.computeRank(c.entry.state)), client
 	default:
 		share.counted.SetRank(t.computeRank(c.entry.state))
 	}
@@ -61,8 +68,7 @@ func ChargeConnection(ctx context.Context, stream string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if isExempt := c.share.client == (fairshare.Client{}); !isExempt && c.share.client != client {
-		t.shares.RemoveEntry(c.share.counted)
-		c.share.client, c.share.counted = client, nil
+		c.share.client = client
 		t.updateShare(c)
 	}
 }

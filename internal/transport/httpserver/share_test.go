@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -58,6 +59,43 @@ func TestOneAddressKeepsOnlyTheConnectionsThatOthersDoNotNeed(t *testing.T) {
 				t.Fatalf("state %d: connection %d of the other address was closed", state, index)
 			}
 		}
+	}
+}
+
+func TestConnectionsWithoutRequestDoNotBlockBusyAddress(t *testing.T) {
+	for _, state := range []connectionState{stateNew, stateIdle, stateActive} {
+		s := newShareTestServer()
+		var busy []*connection
+		for range 20 {
+			added, _ := s.addTestConnection(busyAddress, state)
+			busy = append(busy, added)
+		}
+		for index := range shareTestLimit {
+			s.addTestConnection(fmt.Sprintf("203.0.113.%d", index), stateNew)
+		}
+		if state == stateNew {
+			busy = nil // They were the oldest without a request.
+		}
+		for range 12 {
+			added, _ := s.addTestConnection(busyAddress, stateNew)
+			busy = append(busy, added)
+		}
+		for index, c := range busy {
+			if c.entry.state == stateClosed {
+				t.Fatalf("state %d: connection %d of the busy address was closed", state, index)
+			}
+		}
+	}
+}
+
+func TestLargestClientLosesIdleConnectionBeforeNewOne(t *testing.T) {
+	s := newShareTestServer()
+	oldest, _ := s.addTestConnection(busyAddress, stateIdle)
+	for range shareTestLimit - 1 {
+		s.addTestConnection(busyAddress, stateIdle)
+	}
+	if _, evicted := s.addTestConnection(busyAddress, stateNew); evicted != oldest {
+		t.Error("expected the oldest idle connection to be replaced")
 	}
 }
 
