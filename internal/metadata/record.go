@@ -105,8 +105,8 @@ type SwapOptions struct {
 	RemovedHolders []cluster.NodeID
 	// IsUnsealed marks an epoch that follows no seal. Its swap is a conflict if the record's Store.ColdStartMinimum is outdated.
 	IsUnsealed bool
-	// GrantsNumbers marks a swap that gives numbers to a pair that could not use them before: it replaces a holder, or raises
-	// ReservedLimit. It has the same conflict, but waits for no election.
+	// GrantsNumbers marks a swap that gives numbers to a pair that could not use them before: it replaces a holder, raises
+	// ReservedLimit, or starts a broadcast after an end. It has the same conflict, but waits for no election.
 	GrantsNumbers bool
 	// FailoverReason, unless "", marks an epoch that replaces a failed holder.
 	FailoverReason string

@@ -35,11 +35,13 @@ type publishedRendition struct {
 type appender struct {
 	stream *stream
 
-	// pending is the only entry that is being saved. Each epoch resets it and the next three fields.
+	// pending is the only entry that is being saved. Each epoch resets it and the next four fields.
 	pending   *unsavedEntry
 	observers observerCache
 	appendLag appendLag
 	saveTimes saveTimes
+	// urgentJumpPosition is 0 unless the renewal of the reservation needs a jump. See isRenewalJumpUrgent.
+	urgentJumpPosition uint64
 
 	// enteredAt is when this server last became a holder of an epoch.
 	enteredAt time.Time
@@ -58,6 +60,7 @@ type appender struct {
 // leaveEpoch returns the entry that was in flight, or nil.
 func (a *appender) leaveEpoch() (pending *unsavedEntry) {
 	pending, a.pending, a.observers, a.appendLag, a.saveTimes = a.pending, nil, observerCache{}, appendLag{}, saveTimes{}
+	a.urgentJumpPosition = 0
 	if a.stream.role == roleNone {
 		clear(a.published[:])
 	}

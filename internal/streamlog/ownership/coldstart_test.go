@@ -327,3 +327,54 @@ func runLostTakeoverSchedule(seed uint64) *simulation {
 func TestLostTakeoverSchedules(t *testing.T) {
 	runSchedules(t, func(seed uint64) *simulation { return runLostTakeoverSchedule(selectMediaKind(seed)) })
 }
+
+// runLostForcedFailoverSchedule isolates both holders, of an ended broadcast for every second seed, while the other servers force a
+// failover and save. Those are then lost, and the metadata store starts from a copy from before that failover.
+func runLostForcedFailoverSchedule(seed uint64) *simulation {
+	shape := rand.New(rand.NewPCG(seed, 1))
+	sim := newSimulation(seed, 1, 5+shape.IntN(2))
+	sim.startBroadcaster(0, false)
+	sim.runFor(5*time.Second + sim.drawDuration(10*time.Second))
+	holders, publisher := sim.listHolders(), sim.broadcasters[0]
+	if seed%2 == 0 {
+		sim.stopped = true
+		sim.runFor(time.Second)
+		sim.waitForOutcome(holders[0].submitRequest(ownership.Request{BroadcastID: sim.record.BroadcastID, Kind: ownership.KindEnd}))
+		sim.runFor(time.Second)
+		holders = sim.listHolders()
+	}
+	copied, others, isPaused := sim.storeState, sim.listOtherServers(holders...), shape.IntN(2) == 0
+	rollbackAt := sim.now.Add(20*time.Second + sim.drawDuration(20*time.Second))
+	sim.cutLinks(holders, others, sim.now.Add(time.Hour))
+	for _, s := range holders {
+		if s.metadataCutUntil = rollbackAt; isPaused {
+			s.pausedUntil = rollbackAt
+		}
+	}
+	restartPublisher := func(side []*server) {
+		sim.stopped = false
+		publisher.startNewBroadcast()
+		for _, uploader := range append([]*broadcaster{publisher}, publisher.siblings...) {
+			uploader.side = side
+			uploader.scheduleUpload(sim.drawDuration(time.Second))
+		}
+	}
+	restartPublisher(others)
+	sim.runFor(rollbackAt.Sub(sim.now) - time.Millisecond)
+	for _, s := range others {
+		s.crashProcess(time.Hour)
+		s.checkpoint = metadata.Checkpoint{} // Its requests in flight would fence the store.
+	}
+	sim.storeState, sim.hasLostHistory = copied, true
+	sim.raiseColdStartMinimum()
+	restartPublisher(holders)
+	sim.runFor(20 * time.Second)
+	return sim
+}
+
+func TestLostForcedFailoverSchedules(t *testing.T) {
+	counts := runSchedules(t, func(seed uint64) *simulation { return runLostForcedFailoverSchedule(selectMediaKind(seed)) })
+	if !t.Failed() && uint64(counts[ownership.ReasonForcedFailover]) < *scheduleCount/2 {
+		t.Errorf("%d of %d schedules had a forced failover, expected at least half", counts[ownership.ReasonForcedFailover], *scheduleCount)
+	}
+}

@@ -78,6 +78,8 @@ func (co *coordinator) findReason() Reason {
 		return ReasonRebalance
 	case co.isReadFaultHandoverDue():
 		return ReasonHandover
+	case s.appender.isRenewalJumpDue():
+		return ReasonColdStart
 	}
 	return reasonNone
 }

@@ -120,7 +120,7 @@
 //     failure that may have blocked uploads postpones that timeout.
 //   - rebalance: The backup can leave the owner's failure domain or region, a voter has voted for a forced failover
 //     that did not happen, or a prompt server can replace a slow holder.
-//   - cold-start: A jump above the cold-start minimum has waited for an open segment (coldstart.go).
+//   - cold-start: A jump above the cold-start minimum has waited for an open segment, or renews the reservation (coldstart.go).
 //   - retire: The last segment of an ended broadcast has expired.
 //
 // # Voters

@@ -4,6 +4,7 @@ import "testing"
 
 // The model of a cold start has two histories of one stream, which share the pair of the copied record and its open segment 1.
 // The first history is lost. Neither knows anything of the other, so the model has no pause, partition or connection.
+// A forced failover from the copied record is the isolation of both holders. That record's broadcast may have ended.
 
 const (
 	// historyReservedLimit is the reservation of the copied record, and historyMinimum the cold-start minimum.
@@ -21,6 +22,7 @@ const (
 	ruleJumpWithoutPartner
 	ruleJumpWithoutSeal
 	ruleJumpToReserve
+	ruleJumpToStart
 	ruleBeginNoNumberBeforeJump
 	ruleCloseNothingBeforeJump
 	ruleKeepDeferredJump
@@ -29,7 +31,7 @@ const (
 // pairState is the current epoch of one history.
 type pairState struct {
 	// isOriginal is true while the pair is that of the copied record.
-	isOriginal, isJumpDeferred bool
+	isOriginal, isJumpDeferred, hasEnded bool
 	// partCount is that of the open segment 1, or 0 once that is closed or abandoned.
 	partCount, nextNumber, reservedLimit uint8
 }
@@ -54,7 +56,7 @@ func (h *historyState) saveContent(number, content uint8) {
 
 func (h *historyState) jumpAbove(limit uint8) {
 	first := max(h.pair.nextNumber, limit+1)
-	h.pair = pairState{nextNumber: first, reservedLimit: first}
+	h.pair = pairState{nextNumber: first, reservedLimit: first, hasEnded: h.pair.hasEnded}
 }
 
 // requireJump is grantNumbers for an epoch that must jump.
@@ -99,17 +101,25 @@ func listHistorySteps(h historyState, removed coldStartRule) (successors []histo
 		h.saveContent(1, pair.partCount)
 		h.pair.partCount, h.hasSkippedParts = 0, true
 	})
-	mayBegin := pair.partCount == 0 && (!pair.isJumpDeferred || removed == ruleBeginNoNumberBeforeJump)
+	mayBegin := pair.partCount == 0 && !pair.hasEnded && (!pair.isJumpDeferred || removed == ruleBeginNoNumberBeforeJump)
 	takeStep(canSave && mayBegin && pair.nextNumber <= min(pair.reservedLimit, highestNumber), func(h *historyState) {
 		h.saveContent(pair.nextNumber, content)
 		h.pair.nextNumber++
 	})
 	// The owner of the original pair would detect the loss of its own extension.
-	takeStep(pair.reservedLimit < highestNumber && (!pair.isOriginal || h.isAfterColdStart), func(h *historyState) {
+	takeStep(!pair.hasEnded && pair.reservedLimit < highestNumber && (!pair.isOriginal || h.isAfterColdStart), func(h *historyState) {
 		if h.isAfterColdStart && pair.nextNumber <= historyMinimum && removed != ruleJumpToReserve {
-			h.pair.isJumpDeferred = true
+			h.jumpAbove(historyMinimum)
 		} else {
 			h.pair.reservedLimit++
+		}
+	})
+	takeStep(canSave && pair.partCount == 0, func(h *historyState) { // The broadcast ends, or the next one starts.
+		if !h.isAfterColdStart {
+			h.leaveEpoch(true)
+		}
+		if h.pair.hasEnded = !pair.hasEnded; pair.hasEnded && h.isAfterColdStart && removed != ruleJumpToStart {
+			h.requireJump()
 		}
 	})
 	takeStep(pair.isJumpDeferred && canSave, func(h *historyState) { h.jumpAbove(historyMinimum) })
@@ -123,7 +133,10 @@ func listHistorySteps(h historyState, removed coldStartRule) (successors []histo
 	})
 	takeStep(pair.reservedLimit < highestNumber, func(h *historyState) { // A forced failover.
 		h.leaveEpoch(false)
-		if h.jumpAbove(pair.reservedLimit); h.isAfterColdStart && removed != ruleJumpWithoutSeal {
+		if !pair.hasEnded {
+			h.jumpAbove(pair.reservedLimit)
+		}
+		if h.isAfterColdStart && removed != ruleJumpWithoutSeal {
 			h.jumpAbove(historyMinimum)
 		}
 	})
@@ -137,8 +150,10 @@ func listHistorySteps(h historyState, removed coldStartRule) (successors []histo
 
 func searchHistories(removed coldStartRule) (stateCount int, hasTwoContents bool) {
 	initial := historyState{pair: pairState{isOriginal: true, partCount: 1, nextNumber: 2, reservedLimit: historyReservedLimit}}
-	visited := map[historyState]bool{initial: true}
-	for queue := []historyState{initial}; len(queue) > 0; queue = queue[1:] {
+	ended := initial
+	ended.pair.partCount, ended.pair.hasEnded = 0, true
+	visited := map[historyState]bool{initial: true, ended: true}
+	for queue := []historyState{initial, ended}; len(queue) > 0; queue = queue[1:] {
 		if queue[0].hasTwoContents {
 			return len(visited), true
 		}
@@ -163,7 +178,7 @@ func TestModelOfAColdStartDetectsRemovedSafetyRules(t *testing.T) {
 	for name, rule := range map[string]coldStartRule{
 		"jump without the partner": ruleJumpWithoutPartner, "jump without a seal": ruleJumpWithoutSeal, "jump to reserve": ruleJumpToReserve,
 		"begin no number before the jump": ruleBeginNoNumberBeforeJump, "close nothing before the jump": ruleCloseNothingBeforeJump,
-		"keep a deferred jump": ruleKeepDeferredJump,
+		"keep a deferred jump": ruleKeepDeferredJump, "jump to start": ruleJumpToStart,
 	} {
 		if stateCount, hasTwoContents := searchHistories(rule); !hasTwoContents {
 			t.Errorf("without the rule %q: no violation in %d states, expected one", name, stateCount)

@@ -102,6 +102,7 @@ func listMutations() []mutation {
 			" && !slices.ContainsFunc(record.Ranges[:0], mayHaveClosedMore)", modelViolation},
 		{"model: take no newest segment from a range with renditions", "proof.go", "!r.Unresolved && !r.HasRenditions", "!r.Unresolved", modelViolation},
 		{"jump without the partner after a cold start", "coldstart.go", " && !co.hasPairOutlastedColdStart()", " && false", "two contents"},
+		{"jump at a start after a cold start", "coldstart.go", "startsAfterEnd(previous, *next) || ", "", "two contents"},
 		{"make a deferred jump", "coordinator.go", "case co.isDeferredJumpDue():", "case false:", "no progress"},
 		{"only continue the open segment before a deferred jump", "coldstart.go", "return s.record.DeferredMinimum != 0", "return false", "two contents"},
 		{"name the open parts in a proof", "proof.go", "tail.Number, tail.PartCount", "tail.Number, tail.PartCount-1", "false proof"},

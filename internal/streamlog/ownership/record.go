@@ -116,7 +116,8 @@ func (ra *recordAccess) startSwap(record metadata.StreamRecord, options metadata
 	if reason.IsFailure() {
 		options.FailoverReason = string(reason)
 	}
-	options.GrantsNumbers = s.coordinator.replacesPartner(record) || record.ReservedLimit > s.record.ReservedLimit
+	options.GrantsNumbers = s.coordinator.replacesPartner(record) || record.ReservedLimit > s.record.ReservedLimit ||
+		startsAfterEnd(s.record, record)
 	s.node.effects.SwapRecord(record, options)
 }
 

@@ -118,7 +118,8 @@ func (q *requestQueue) advanceRequests() {
 	if s.isJumpDeferred() { // Nothing is closed early.
 		return
 	}
-	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled()) {
+	isJumpBlocked := s.appender.isRenewalJumpUrgent() && s.haveOpenRenditionsTimedOut()
+	if s.hasOpenSegment() && s.appender.canStartEntry() && (q.findRequestedChange() != nil || s.isOpenSegmentStalled() || isJumpBlocked) {
 		s.appender.closeShort()
 	} else if s.appender.canStartEntry() && s.hasOverdueRendition() && q.findFirstReady() < 0 {
 		// Otherwise the next upload's entry has the gap.

@@ -16,6 +16,8 @@ const (
 	// which keeps that assumption.
 	maxPartReservedCount = 2_000_000
 	partReservationDelay = 10 * time.Second
+	// The last 1/urgentJumpDivisor of a reservation, about 20 minutes of uploads, suffices to close all pending numbers.
+	urgentJumpDivisor = 128
 )
 
 // canUpdateBroadcast reports whether this server has saved a segment in its epoch, and may swap the record within that epoch.
@@ -37,17 +39,29 @@ func (a *appender) extendReservedLimit() {
 		limit = maxPartReservedCount
 	}
 	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)
-	if !isReservationDue(s.record, next, count) || s.isJumpDeferred() {
+	if !isReservationDue(s.record, next, count) || s.isJumpDeferred() || a.urgentJumpPosition != 0 {
+		return
+	}
+	if s.getNextNumber() <= s.record.Store.ColdStartMinimum {
+		a.urgentJumpPosition = max(s.record.ReservedLimit, next+count/urgentJumpDivisor) - count/urgentJumpDivisor
 		return
 	}
 	extended := s.record
-	if minimum := s.record.Store.ColdStartMinimum; s.getNextNumber() <= minimum {
-		extended.DeferredMinimum = minimum
-	} else {
-		extended.ReservedLimit = next + count
-		extended.Playlist.ReservedSequenceLimit = s.getNextNumber() + count - extended.Playlist.SequenceOffset
-	}
+	extended.ReservedLimit = next + count
+	extended.Playlist.ReservedSequenceLimit = s.getNextNumber() + count - extended.Playlist.SequenceOffset
 	s.access.updateRecord(extended)
+}
+
+// isRenewalJumpDue reports whether the owner must jump above the cold-start minimum to renew its reservation, and would abandon no number.
+// Saves continue until the seal, so the jump waits for a moment without an open segment at which the metadata store answers.
+func (a *appender) isRenewalJumpDue() bool {
+	s := a.stream
+	return a.urgentJumpPosition != 0 && a.pending == nil && (!s.hasOpenSegment() || s.getNextPosition() > s.record.ReservedLimit)
+}
+
+// isRenewalJumpUrgent reports whether the reservation ends too soon to wait for such a moment. The owner then begins no number.
+func (a *appender) isRenewalJumpUrgent() bool {
+	return a.urgentJumpPosition != 0 && a.stream.getNextPosition() >= a.urgentJumpPosition
 }
 
 // isReservationDue reports whether record reserves less than half of count positions from nextPosition.
