@@ -43,6 +43,11 @@ An independent, model-run test of delivery paused both holders for 3.3 to 3.8 s.
 
 **Cost.** In such a stall, 50 to 90% of the viewers still change servers needlessly. In three regions, 7 and 29 of them skipped a segment, with a marker. A second stale replica refuses up to 2.1 s later than before.
 
+**A regression.** That longer wait also applied after a stale standby, whose viewer had already spent 2.9 s on its silent server. An independent, model-run test of operations paused both holders and then a third server:
+15 of 15 viewers got their refusal 5.41 s after the last byte, where 4 s are promised. A standby now sets `stale=2`, and its target waits only as for any resume, also for a starting replica's first proof, and deducts 1 s from `Prefer: wait`.
+The refusal now comes after 3.31 s. With 750 viewers, stalls of 3.5 and 3.8 s still caused no refusal (one run each).
+The cost: a target that needs over 0.6 s for that proof refuses once. Tests: `TestResumeAfterAStaleStandbyIsRefusedWithinItsAllowance`, `TestStartingReplicaWaitsForTheWholeHoldOnlyAfterTheViewersOwnServer`.
+
 The count of viewers without sources also took each replica's lock under that of the slots, which every resume needs. It now takes them afterwards.
 
 **Tests.** `TestStallOfBothHoldersRefusesNoViewer`, `TestBudgetDoesNotShrinkAsReleasedViewersLeave`, `TestViewersWithoutSourcesAreCountedOutsideTheLockOfTheSlots`.

@@ -106,6 +106,7 @@
 // minEvacuationTime. The others get a general refusal. HLS players are exempt, because they ignore hints. If more than that eighth
 // watch replicas that hear from no source, and there is no queue, their release is spread from MinEvacuationAge, so none is refused.
 // Until MaxProofAge, such a viewer stays if it has no target, and its target waits for a proof for the whole hold.
+// After a stale standby (api.StaleAtStandby), the target waits no longer than for any resume.
 //
 // # Parts
 //

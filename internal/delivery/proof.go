@@ -88,8 +88,8 @@ func (s *Session) waitForProof(ctx context.Context, isFirstBody bool) (provenSna
 			deadline.Add(timeouts.PathAllowance))
 		s.hasSpentLookupTime = renewalDeadline.After(deadline)
 		// On a server that lacks CPU time, the next proof is probably waiting for a processor.
-		// A resume from another stale replica could only be refused, and a source that has stalled sends an outdated proof first.
-		awaitsNextProof := proven.currentAt.IsZero() || s.service.options.IsSaturated() || s.isResume() && s.FollowsStale
+		// A resume from its own stale server could only be refused, and a source that has stalled sends an outdated proof first.
+		awaitsNextProof := proven.currentAt.IsZero() || s.service.options.IsSaturated() || s.isResume() && s.isReleasedByOwnServer()
 		if !awaitsNextProof || s.service.isPartitioned() {
 			deadline = timing.GetEarlier(deadline, releaseAt)
 		}
@@ -144,13 +144,20 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 func (s *Session) getReplicaDeadline() time.Time {
 	switch {
 	case s.service.options.IsSaturated():
-	case s.isResume() && s.after > 0 && !s.FollowsStale:
-		return s.receivedAt.Add(min(max(s.preferredWait, timeouts.ResumeAllowance-timeouts.PathAllowance), timeouts.HoldTime))
+	case s.isResume() && s.after > 0 && !s.isReleasedByOwnServer():
+		preferredWait := s.preferredWait
+		if s.FollowsStale { // The redirected request repeats its header, although the standby has used a part of that time.
+			preferredWait -= timeouts.ResumeAllowance
+		}
+		return s.receivedAt.Add(min(max(preferredWait, timeouts.ResumeAllowance-timeouts.PathAllowance), timeouts.HoldTime))
 	case s.kind == placement.ViewerNew:
 		return s.receivedAt.Add(timeouts.HeaderDeadline - timeouts.ResumeAllowance)
 	}
 	return s.getHoldDeadline()
 }
+
+// isReleasedByOwnServer reports whether the viewer's own stale server has redirected it, so that it has spent no time on a timeout.
+func (s *Session) isReleasedByOwnServer() bool { return s.FollowsStale && !s.followsStandby }
 
 // waitForChange waits for a channel of the replica until deadline. Called after deadline, it returns causeStale.
 func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, deadline time.Time) error {

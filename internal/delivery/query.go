@@ -27,6 +27,8 @@ type SessionRequest struct {
 	Hops int
 	// FollowsStale is true if the first of those redirects came from a stale replica.
 	FollowsStale bool
+	// followsStandby is true if that replica was the target of a resume, and not the viewer's own server.
+	followsStandby bool
 	// Policy is that of the request's protocol.
 	Policy ClientPolicy
 	// NeedsLiveBroadcast is true for a player's request to which the window of an ended broadcast is no answer.
@@ -90,7 +92,7 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		hops, err = parseCount(name, value, 8)
 		q.Hops = int(hops)
 	case api.QueryStale:
-		q.FollowsStale = true
+		q.FollowsStale, q.followsStandby = true, value == api.StaleAtStandby
 	case api.QueryNewest:
 		q.skipsBacklog = value == "1"
 	case api.QueryMaxStale:
@@ -171,7 +173,9 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	if q.signature != "" {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
-	if q.Hops > 0 && q.FollowsStale {
+	if q.Hops > 0 && q.FollowsStale && q.followsStandby {
+		appendParameter(api.QueryStale, api.StaleAtStandby)
+	} else if q.Hops > 0 && q.FollowsStale {
 		appendParameter(api.QueryStale, "1")
 	}
 	if q.Hops > 0 {
