@@ -85,7 +85,24 @@ func TestServerThatNobodyRemembersKeepsCapacityForItsFormerViewers(t *testing.T)
 		f.saveAfter(timeouts.FreshnessBound)
 		f.expectNoJoin(t, "b")
 		f.saveAfter(timeouts.FreshnessBound)
-		f.joinViewers("b", 80)
+		f.joinViewers("b", 88)
+	})
+}
+
+func TestServerThatNobodyRemembersEndsItsReserveWithTheTokensDespiteResumes(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		const resumeCount = 4
+		links := f.joinViewers("a", 88)
+		f.servers["b"].AssumeFullRestartReserve()
+		resumeInterval := token.Lifetime / (resumeCount + 1)
+		for _, link := range links[:resumeCount] {
+			f.saveAfter(resumeInterval)
+			f.sendRequest(http.MethodDelete, f.expectStatus(replaceServer(link, "b"), http.StatusOK).next)
+		}
+		f.saveAfter(resumeInterval - maintenanceInterval)
+		f.expectNoJoin(t, "b")
+		f.saveAfter(3 * maintenanceInterval)
+		f.joinViewers("b", 88)
 	})
 }
 

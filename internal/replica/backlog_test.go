@@ -28,10 +28,11 @@ func TestSubscriptionsOfAReturningServerNeitherOverflowNorAreChargedUnsent(t *te
 		synctest.Wait()
 		assertEqual(t, "overflows", testutil.ToFloat64(hub.metrics.queueOverflows), 0)
 		unsent, written := hub.segmentMessenger.CountUnsentBytes("g"), int(testutil.ToFloat64(hub.metrics.sentBytes))
-		if charged := int(c.chargedBytes.Load()); unsent+written < 80*len(body) || written >= unsent || charged > written {
+		if charged := int(c.chargedBytes.Load()); unsent+charged < 80*len(body) || written >= unsent || charged > written {
 			t.Errorf("unsent, written and charged bytes = %d, %d and %d, expected a segment of 80 streams, and only the network's buffer",
 				unsent, written, charged)
 		}
+		assertEqual(t, "charged bytes", int(c.chargedBytes.Load()), maxSendBufferBytes+len(body))
 		c.killServer("owner") // The test's network would copy the queue.
 	})
 }
