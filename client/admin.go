@@ -66,21 +66,27 @@ func (a *Admin) GetStream(ctx context.Context, stream string) (StreamStatus, err
 
 // ListStreams returns every live stream, ascending by name. It sends one request for each 1,000.
 // If the directory node cannot reach etcd, the result has the last known streams, each with Unconfirmed set.
-// An empty list cannot carry that mark, so it is then an error.
+// An empty list cannot carry that mark, so the next node is then tried, and the last one's is an error.
 func (a *Admin) ListStreams(ctx context.Context) ([]StreamSummary, error) {
 	streams, isUnconfirmed := []StreamSummary{}, false
 	for after := ""; ; {
 		var page api.StreamPage
-		if err := a.callEndpoint(ctx, http.MethodGet, "/v1/admin/streams?"+url.Values{api.QueryAfter: {after}}.Encode(), &page); err != nil {
+		path := "/v1/admin/streams?" + url.Values{api.QueryAfter: {after}}.Encode()
+		if err := a.callNodes(ctx, func(baseURL string) error {
+			page = api.StreamPage{}
+			err := a.callNode(ctx, http.MethodGet, joinURL(baseURL, path), "", nil, &page)
+			if err == nil && page.Unconfirmed && len(streams)+len(page.Streams) == 0 {
+				return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+					"directory node %s knows no live stream, and cannot reach etcd to confirm that", baseURL)
+			}
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		isUnconfirmed = isUnconfirmed || page.Unconfirmed
 		if streams, after = append(streams, page.Streams...), page.Next; after == "" {
 			break
 		}
-	}
-	if isUnconfirmed && len(streams) == 0 {
-		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the directory node knows no live stream, and cannot reach etcd to confirm that")
 	}
 	for index := range streams {
 		streams[index].Unconfirmed = isUnconfirmed

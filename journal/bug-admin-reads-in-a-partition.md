@@ -13,6 +13,7 @@
 | **`unconfirmed` in each body; 503 for an unconfirmed absence** | Chosen |
 
 `Admin.ListStreams` returns only elements, so it marks all of them, and returns an error for an unconfirmed empty list. That error and the 503 for an unknown server are the whole cost in availability.
+An independent, model-run test of operations got that error although another directory node was healthy, because the client made it after its loop over the nodes. It now tries the next node (`TestListStreamsTriesTheNextNodeAfterAnUnconfirmedEmptyList`).
 The wait covers the watch of stream records. The members have a watch of their own, which can resume slightly later.
 
 ## Timeouts added up
