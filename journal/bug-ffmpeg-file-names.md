@@ -6,11 +6,11 @@
 |---|---|---|
 | `%v.m3u8` with `-hls_playlist_type vod` mixed two variants, and the run was then refused | `00.ts` alone counted as a name without a prefix | That needs two names |
 | `out_%v.m3u8` with `vod` and `-start_number 10` saved ten files | `out_01` counted as the prefix | If `0` and `1` precede the shared digits, or those have the length of a time, all are the number |
-| `v%v.m3u8` with `vod` and fMP4 saved one file | `init_0.mp4` matched only a whole word | It also matches the prefix's final number |
+| `v%v.m3u8` with `vod` and fMP4 saved one file | `init_0.mp4` matched only a whole word | None. The 400 names the option that avoids it (see below) |
 | `file-%Y%m%d%H%M%S-%%04d.ts` saved one file | Each file had another pattern | A file in the variant's playlist is the variant's. Patterns omit dates, for files without a playlist |
 | `%s.ts` with `vod` or `-hls_list_size 1` had false discontinuities | Only a playlist with both files showed that no file lay between | So do timestamps that continue those of the server's last file |
 
-**Result.** With ffmpeg 9, 17 of 18 combinations of these options saved 13 of 13 files without a discontinuity. The other is below.
+**Result.** With ffmpeg 9, 17 of 18 combinations of these options saved 13 of 13 files without a discontinuity. That was with the rule that is withdrawn below, without which `v%v.m3u8` with fMP4 fails too.
 
 **Tests.** `TestFileNamesWithATimeAreSavedWithoutDiscontinuities`, `TestVariantsWithoutPlaylistsKeepAllFiles`, `TestFirstFilesShowTheirVariants`, `TestSectionsAreAssignedOnlyByTheirNames`.
 
@@ -29,4 +29,7 @@ Both cases need `vod`, whose playlists arrive only at the end. The options are j
 | The larger fragment gets the larger picture | A guess, whose failure saves undecodable segments without any error |
 | Hold the files for the final playlist | A live run outlasts any memory |
 
-A name that ends in a number is taken for its position, as `cam_1` already was. So `name:q1` before `name:q0` exchanges the sections, where it got 400 before. Its requests have the names of those of `q%v.m3u8`, which is the usual form.
+**Withdrawn:** commit deb2c1a1 took the final digits of a name for its position, so that `v%v.m3u8` worked. A review found that `name:q1` before `name:q0` then exchanged the sections without an error. Its requests have the names of those of `q%v.m3u8`,
+and the media cannot tell them apart, for the reasons above. Both get 400 again.
+
+A whole last word that is a number, as in `stream_1`, still selects `init_1.mp4`, which `stream_%v.m3u8` needs. So `name:q_1` before `name:q_0` exchanges the sections unless their names contain `%v`. The manual says so.

@@ -84,7 +84,7 @@ func (r *run) declareFirstFile(f *file, initSection []byte) {
 	}
 }
 
-// assignInitSections gives each variant the only section that is in its directory, or whose name ends in the same word or number. It
+// assignInitSections gives each variant the only section that is in its directory, or whose name ends in the same word. It
 // reports whether each has got another. The number in init_1.mp4 is a position in -var_stream_map, which names need not show.
 func assignInitSections(variants []metadata.EncoderRendition, sectionNames []string) bool {
 	getLastWord := func(name string) string {
@@ -94,10 +94,6 @@ func assignInitSections(variants []metadata.EncoderRendition, sectionNames []str
 	for _, isSectionOf := range []func(section, prefix string) bool{
 		func(section, prefix string) bool { return path.Dir(section) == path.Dir(prefix) },
 		func(section, prefix string) bool { return getLastWord(getStem(section)) == getLastWord(prefix) },
-		func(section, prefix string) bool {
-			prefix = strings.TrimRight(prefix, "_-./")
-			return getLastWord(getStem(section)) == prefix[len(strings.TrimRight(prefix, decimalDigits)):]
-		},
 	} {
 		assigned := make(map[string]bool)
 		for index, variant := range variants {
@@ -141,5 +137,5 @@ func (r *run) storeUnlistedVariants(ctx context.Context, f *file) error {
 }
 
 func newUnmatchedSectionProblem(fileName string) error {
-	return api.NewInvalidRequest("no playlist or name shows the initialization section of file %.60q; add -hls_fmp4_init_filename init_%%v.mp4", fileName)
+	return api.NewInvalidRequest("no playlist or name shows the initialization section of file %.60q; add -hls_fmp4_init_filename init_%%v.mp4, or init_v%%v.mp4 for v%%v.m3u8", fileName)
 }

@@ -62,7 +62,8 @@ func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
 		{"stream_00.m4s stream_10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
 		{"high0.m4s low0.m4s", "init_low.mp4 init_high.mp4", "init_high.mp4 init_low.mp4"},
 		{"high/0.m4s low/0.m4s", "low/init_0.mp4 high/init_1.mp4", "high/init_1.mp4 low/init_0.mp4"},
-		{"v00.m4s v10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
+		{"v00.m4s v10.m4s", "init_v1.mp4 init_v0.mp4", "init_v0.mp4 init_v1.mp4"},
+		{"q10.m4s q00.m4s", "init_0.mp4 init_1.mp4", ""}, // name:q1 before name:q0 has the file names of q%v.m3u8.
 		{"10.m4s 00.m4s", "init_0.mp4 init_1.mp4", "init_1.mp4 init_0.mp4"},
 		{"cam10.m4s cam20.m4s", "init_0.mp4 init_1.mp4", ""},
 		{"cam_10.m4s cam_20.m4s", "init_0.mp4 init_1.mp4", ""},
