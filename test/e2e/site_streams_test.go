@@ -42,7 +42,8 @@ func TestStreamListAndUploadHealth(t *testing.T) {
 	}
 	waitForOutput(`REJECTION\nhealthy 2 live 0.032 1.000 \d s ago 0 0 -\nlossy 0 live .* 3 1 \d+ s ago: 400 .*video.avi.*\nsilent 0 live .*$`, "streams")
 	waitForOutput(`\nwrong-key 0 offline 0.000 0.000 - 0 1 .*401`, "streams", "wrong-key")
-	waitForOutput(`\nhealthy 2 \d live 0.032 .*\nended 0 2 offline (.+\n)+\nUPLOAD PROBLEMS.*\nlossy live .*\nsilent live .*\nwrong-key offline .*\n\nLive streams: 3\.`, "status")
+	waitForOutput(`\nhealthy 2 \d live 0.032 .*\nlossy 0 2 live .*\nsilent 0 2 live .*\nended 0 2 offline .*\n`+
+		`\nUPLOAD PROBLEMS.*\nlossy live .*\nsilent live .*\nwrong-key offline .*\n\nLive streams: 3\.`, "status")
 	if log := c.ReadLog(server.ID); !regexp.MustCompile(`upload rejected.*lossy`).MatchString(log) {
 		t.Errorf("the log of %s does not name the rejected stream:\n%s", server.ID, log)
 	}
