@@ -1,6 +1,9 @@
 package placement
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// minShareChange is the share of a region's viewers that must get another standby region before a
@@ -34,9 +37,23 @@ func (s *StandbyShares) SelectNewer(next *StandbyShares) *StandbyShares {
 
 func (p *regionPolicy) GetStandbyShares() *StandbyShares { return p.standbyShares.Load() }
 
+// hasInconclusiveExpiry reports whether an offer may have expired because this region is partitioned. The summaries of
+// the regions then stop and resume at different times, and the last or first region would get all viewers. An expiry is
+// conclusive once the summaries of other regions have continued for SummaryTimeout without one of that region.
+func (r *planningRound) hasInconclusiveExpiry() bool {
+	lastSummaryAt := instant(r.policy.offersExpireAt.Load()) - SummaryTimeout
+	return slices.ContainsFunc(r.topology.regionsByDistance[r.policy.self.Region][1:], func(region *regionState) bool {
+		offer := region.offer.Load()
+		return offer != nil && r.now >= offer.expiresAt && lastSummaryAt < max(offer.expiresAt, r.policy.summariesResumedAt+SummaryTimeout)
+	})
+}
+
 // planStandbyShares assigns this region's viewers to the nearest other regions, each up to its allowance. If all
 // allowances are too small, they are exceeded in proportion. Without an offer, the last shares stay.
 func (r *planningRound) planStandbyShares() {
+	if r.hasInconclusiveExpiry() {
+		return
+	}
 	settings := &r.policy.settings
 	viewerBps := 1.0 // A region without viewers assigns them to the nearest one.
 	for _, server := range r.topology.servers {

@@ -127,7 +127,9 @@ func (p *regionPolicy) ApplySummary(wallTime time.Time, summary RegionSummary) {
 	p.setAllowance(now, offer, region.getOffer(now))
 	region.offer.Store(offer)
 	p.imports.planner.ApplyOffers(summary.Region, summary.RelayOffers, offer.expiresAt)
-	p.offersExpireAt.Store(int64(offer.expiresAt))
+	if previousExpiry := p.offersExpireAt.Swap(int64(offer.expiresAt)); now >= instant(previousExpiry) {
+		p.summariesResumedAt = now
+	}
 }
 
 // routeToOffer returns a target in another region, or "" if that region is full. A spilled viewer

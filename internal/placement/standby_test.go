@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
 )
@@ -113,6 +114,50 @@ func TestStandbySharesReachAsFarAsTheViewersNeed(t *testing.T) {
 		if math.Abs(shares["near"]-testCase.expectedNearShare) > 0.001 || math.Abs(shares["near"]+shares["far"]-1) > 0.001 {
 			t.Errorf("shares of 400 viewers for %+v = %v", testCase, shares)
 		}
+	}
+}
+
+// newSharesFixture has 400 viewers, of which the regions "near" and "far" each take half.
+func newSharesFixture(t *testing.T) *fixture {
+	f := newFixture(t, 2, DefaultSettings())
+	f.addSummary("near", 100)
+	f.addSummary("far", 100)
+	f.joinViewers(4, 100)
+	return f
+}
+
+// checkNearShare checks the share of the region "near" after each plan interval of duration.
+func (f *fixture) checkNearShare(duration time.Duration, expected float64) {
+	f.t.Helper()
+	for range duration / PlanInterval {
+		f.advanceTime(PlanInterval)
+		if shares := f.policies[0].GetStandbyShares().ByRegion; math.Abs(shares["near"]-expected) > 0.001 {
+			f.t.Fatalf("shares = %v, expected %v for region near", shares, expected)
+		}
+	}
+}
+
+func TestStandbySharesStayWhileSummariesStopAndResumeAtDifferentTimes(t *testing.T) {
+	f := newSharesFixture(t)
+	all := f.summaries
+	for _, phase := range []struct {
+		summaries []RegionSummary
+		duration  time.Duration
+	}{{all[1:], SummaryInterval}, {nil, 2 * SummaryTimeout}, {all[:1], 2 * SummaryInterval}, {all, 2 * SummaryTimeout}} {
+		f.summaries = phase.summaries
+		f.checkNearShare(phase.duration, 0.5)
+	}
+}
+
+func TestSilentRegionLosesItsStandbyShareWhileAnotherSendsSummaries(t *testing.T) {
+	for _, partitionDuration := range []time.Duration{0, 2 * SummaryTimeout} {
+		f := newSharesFixture(t)
+		farSummaries := f.summaries[1:]
+		f.summaries = nil
+		f.advanceTime(partitionDuration)
+		f.summaries = farSummaries
+		f.advanceTime(SummaryTimeout + PlanInterval)
+		f.checkNearShare(SummaryTimeout, 0)
 	}
 }
 

@@ -45,6 +45,8 @@ type regionPolicy struct {
 	withheldBps       int64 // See withholdCapacity.
 	// hasRecovered is true once every replica of the region has been current while it had viewers.
 	hasRecovered bool
+	// summariesResumedAt is the arrival of the first summary after all offers had expired.
+	summariesResumedAt instant
 }
 
 // topology is what a policy derives from one roster. It is immutable.
