@@ -456,6 +456,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-stalled-disk-blocks-exit](bug-stalled-disk-blocks-exit.md): A server with a stalled disk did not exit
 - [bug-stalled-fetches-block-window](bug-stalled-fetches-block-window.md): One client that did not read its responses blocked every window fetch of a server
 - [bug-stalled-host-left-failures-undecided](bug-stalled-host-left-failures-undecided.md): One stalled host made a run with faults invalid
+- [bug-standby-shares-collapse-in-a-partition](bug-standby-shares-collapse-in-a-partition.md): A partitioned region sent its viewers to one or two distant regions
 - [bug-state-file-bit-flip](bug-state-file-bit-flip.md): One flipped bit in a state file fenced the whole cluster
 - [bug-stock-client-limits](bug-stock-client-limits.md): Stock clients get late or wrong outcomes (partly open)
 - [bug-stored-takedown-keeps-key](bug-stored-takedown-keeps-key.md): A restore revived the key of a takedown that every server had on disk
