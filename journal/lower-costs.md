@@ -46,8 +46,13 @@ The later changes, huge pages among them, are not visible beyond the noise betwe
 |---|---|---|---|
 | ea2907cf | 532 (6.7; invalid), 215 (2.4), 343 (3.8) | 520 (9.7; invalid), 224 (2.6), 428 (2.8) | 0.25 to 0.29; 0.31 to 0.36 |
 | b52542ed | 348 (11), 216 (0), 215 (0) | Unserved (14; invalid), 8,288 (9.7; invalid), 217 (0) | 0.23 to 0.31; 0.30 to 0.43 |
+| 29b35bf1, disturbed | 1,202 and 1,580 (both invalid), 244; 8 to 12 stolen | Unserved, 1,050, 736 (all invalid) | |
+| 29b35bf1 | 214, 215, 215 (0) | 216, 216, 215 (0) | 0.23; 0.27 |
+| 33777896 | 215, 216, 215 (0) | 216, 216, 216 (0) | 0.24 to 0.26; 0.28 to 0.29 |
 
-The new builds had no violation, and the two worst runs of 03ac1ae5 had 15,320 and 3,905. In the undisturbed runs on real TCP with 1% loss, the join p99 was 445 and 427, against 430 and 421 (limit 450).
+The new builds had no violation, except 10 and 59 in the invalid runs of 29b35bf1. The three worst runs of 03ac1ae5 had 15,320, 4,805 and 3,905.
+The fixes from 29b35bf1 to 33777896, which avoid slow servers and share connections and links, cost no join time. A server took about 0.02 cores more, and the release 0.01 more on that machine.
+In the undisturbed runs on real TCP with 1% loss, the join p99 was 445 and 427, against 430 and 421 (limit 450).
 The real-byte `mix` took 3.44, 3.47 and 3.51 cores at ea2907cf, against 4.45 (disturbed), 3.69 and 3.17: no gain.
 
 ### A tenth of the scale
@@ -72,7 +77,7 @@ Measured once each with seed 1, at the same time, for 55 core-hours: 120 servers
 - The later run reported 7 Gbit/s between regions instead of 153: the emulator's change had made a copy count as control traffic. No limit between regions applied. `TestCoalescedCopyCrossesTheBackbone` shows the fix.
 - The nodes' connections with each other were alike in both builds, at one instant. At f78689c3 a server took 0.37 cores at full size, or 1.23 times as much, without polling and with the filter.
 
-**With this code, the largest valid and clean run is `raid-click` at scale 0.02, on one machine.** The table at full size has not been repeated after the changes.
+**With this code, the largest valid and clean run is `raid-click` at scale 0.02, on one machine.** [The table at full size](full-size-time-table.md#after-the-lower-costs-and-the-avoidance-of-slow-servers) has been repeated since.
 
 ## What stands in the way
 
