@@ -43,7 +43,7 @@ It stays the owner if its region has no other failure domain.
 
 ## What remained
 
-[Later work](slow-servers.md) has fixed all of these. The figures are the tester's, from before the fix, with the same workload.
+[Later work](slow-servers.md) has fixed all of these. The figures are the independent test's, from before the fix, with the same workload.
 
 - **It keeps its streams** (`TestServerThatStallsRepeatedlyLosesItsStreams`). Its own round trips extend its timeout and are subtracted from the append lag. One stream had 13 saves of 0.9 to 4.0 s and no failover.
   A flagged holder could hand over at a limited rate, as after a read fault.
