@@ -63,6 +63,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [ffmpeg-run-mark](ffmpeg-run-mark.md): ffmpeg's files are identified by their URL
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
 - [first-copy](first-copy.md): The first copy into a region
+- [fourth-review-of-changed-tests](fourth-review-of-changed-tests.md): Fourth review of changed tests and checkers
 - [full-size-time-table](full-size-time-table.md): The time table at full size
 - [handshake-admission](handshake-admission.md): Handshake admission
 - [history-summaries](history-summaries.md): Checking the promises without storing the history

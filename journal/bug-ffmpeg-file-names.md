@@ -33,3 +33,4 @@ Both cases need `vod`, whose playlists arrive only at the end. The options are j
 and the media cannot tell them apart, for the reasons above. Both get 400 again.
 
 A whole last word that is a number, as in `stream_1`, still selects `init_1.mp4`, which `stream_%v.m3u8` needs. So `name:q_1` before `name:q_0` exchanges the sections unless their names contain `%v`. The manual says so.
+`TestMP4VariantsWithNumberedNamesDoNotExchangeSections` is the expected failure. A refusal would also stop `stream_%v.m3u8`, whose requests have the same form.

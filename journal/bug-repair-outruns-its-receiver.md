@@ -43,5 +43,6 @@ Simulated, with 300 MB in segments of 750 kB. Each cell has the repair's time in
 | 24 Mbit/s, 90% | 100 | 110, 1,190 | 100, 1,250 | 100, 1,440 | 100, 1,440 |
 
 **Cost.** The longest queue grows by up to 250 ms. A link of 24 Mbit/s that declares 30% or less still needs over 180 s, because one segment there takes 250 ms. No real link was measured.
+At 30% the repair takes 199 s for 100 s of link time. `TestRepairFillsAVerySlowLinkThatDeclaresTooLittleCapacity` is the expected failure.
 
 **Test.** `TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity`.

@@ -16,6 +16,7 @@ A node writes its cluster ID back before it reports. No merge starts if the node
 | A check only in the command | Servers may start after it has exited |
 
 **Limits.** A backup of an earlier release has no `cluster_id`, and nothing else in it identifies a cluster, so it is merged as before. So is any backup if no node has a position.
+`TestRestoreMergesNoForeignBackupWithoutAClusterID` is the expected failure. A refusal would also stop the restore of the cluster's own earlier backups.
 An import into a newly initialized cluster whose servers have run looks like the mistake, and needs `cluster_id` deleted from the file.
 
 **Tests.** `TestRestoreMergesNoBackupOfAnotherCluster`, `TestRestorePreservesTheClusterID`. On real processes the wrong file was refused, and the right one gave 403, 201 and 200.

@@ -79,6 +79,7 @@ or the survivor's open segment together with an entry that its backup may have d
 and only a new record can grant others. `TestBroadcastOutlastsAMetadataOutageThatBeginsBeforeADeferredJump` is the expected failure.
 
 **A rendition that is ahead waits for the others** before a deferred jump, and up to 6 s for a silent one. A rendition that is silent or skips an index then loses its pending numbers, because nothing is closed early.
+`TestSkippingRenditionKeepsItsPendingNumbersAtADeferredJump` is the expected failure for a skip.
 Without a holder's failure, only renditions that are never level wait, once, at the end of the reservation, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
 A fix needs pending numbers that outlast a jump, which was not attempted.
 

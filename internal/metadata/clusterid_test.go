@@ -9,6 +9,7 @@ import (
 	"bitlark.example/bitlark/internal/metadata/metadatatest"
 	"bitlark.example/bitlark/internal/metadata/store"
 	"bitlark.example/bitlark/internal/recovery"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // createClusterWithBackup returns the position of server "a" and a backup, of a new cluster in which stream "s" has key.
@@ -41,6 +42,28 @@ func TestRestoreMergesNoBackupOfAnotherCluster(t *testing.T) {
 	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), ownBackup))
 	requireSuccess(t, server.ReportRecords(t.Context()))
 	requireSuccess(t, startAfterRestore(t, etcd).VerifyKey(t.Context(), "s", key))
+}
+
+func TestRestoreMergesNoForeignBackupWithoutAClusterID(t *testing.T) {
+	t.Parallel()
+	_, foreignBackup, foreignKey := createClusterWithBackup(t)
+	foreignBackup.ClusterID = "" // As in a backup of an earlier release.
+	position, _, _ := createClusterWithBackup(t)
+	etcd := metadatatest.StartEmptyEtcd(t, 1)
+	maintenance, options := openMaintenance(t, etcd), etcd.NewOptions(t, newMember("a"))
+	requireSuccess(t, maintenance.RequestRestore(t.Context(), time.Now(), foreignBackup))
+	options.Position = position
+	requireSuccess(t, startInFence(t, options).ReportRecords(t.Context()))
+	_, err := maintenance.ContinueRestore(t.Context())
+	if !errors.Is(err, recovery.ErrForeignBackup) {
+		requireSuccess(t, err)
+	}
+	isMerged := err == nil && startAfterRestore(t, etcd).VerifyKey(t.Context(), "s", foreignKey) == nil
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if isMerged {
+			t.Error("the key of another cluster is valid after the restore, expected ErrForeignBackup")
+		}
+	})
 }
 
 func TestRestorePreservesTheClusterID(t *testing.T) {

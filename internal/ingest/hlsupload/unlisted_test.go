@@ -89,6 +89,20 @@ func TestNamedMP4VariantsWithoutPlaylistsGetTheirSections(t *testing.T) {
 	})
 }
 
+// With name:q_1 before name:q_0, ffmpeg writes the section of q_1 to init_0.mp4. A refusal would also be correct.
+func TestMP4VariantsWithNumberedNamesDoNotExchangeSections(t *testing.T) {
+	variants := describeFirstFiles([]string{"q_10.m4s", "q_00.m4s"}, 0)
+	if len(variants) != 2 || variants[0].FilePrefix != "q_1" {
+		t.Fatalf("variants = %+v, expected the prefixes q_1 and q_0", variants)
+	}
+	isAssigned := assignInitSections(variants, []string{"init_0.mp4", "init_1.mp4"})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual := variants[0].InitSection; isAssigned && actual != "init_0.mp4" {
+			t.Errorf("section of q_1 = %q, expected init_0.mp4 or a refusal", actual)
+		}
+	})
+}
+
 func FuzzFirstFiles(f *testing.F) {
 	f.Add("v00.ts", "v10.ts")
 	f.Add("0.ts", "caf\xe900.ts")

@@ -146,6 +146,39 @@ func TestRenditionThatFollowsAGapIsFinishedBeforeADeferredJump(t *testing.T) {
 	}
 }
 
+// skipIndexesAfterFailover returns the numbers of index 3 of x and y. Rendition y skips indexes 1 and 2 after a failover.
+func skipIndexesAfterFailover(t *testing.T, hasColdStart bool) (leadingNumber, skippingNumber uint64) {
+	p := startRenditionPublisher(t, 2*time.Second)
+	p.requireSave("x", 1)
+	p.requireSave("x", 2)
+	leadingNumber, epoch := p.requireSave("x", 3), p.sim.record.Epoch
+	p.sim.listHolders()[1].crashProcess(time.Hour)
+	if hasColdStart {
+		p.sim.raiseColdStartMinimum()
+	}
+	if !p.sim.runUntil(time.Minute, func() bool { return p.sim.record.Epoch > epoch }) || (p.sim.record.DeferredMinimum != 0) != hasColdStart {
+		t.Fatalf("record = %+v with hasColdStart %v, expected a failover that defers a jump only after a cold start", p.sim.record, hasColdStart)
+	}
+	p.sim.runFor(200 * time.Millisecond)
+	p.sim.listHolders()[0].submitRequest(p.buildRequest("x", 4))
+	p.sim.runFor(500 * time.Millisecond)
+	skippingNumber = p.sim.saveAtOwner(p.buildRequest("y", 3))
+	p.sim.requireNoViolation(t)
+	return leadingNumber, skippingNumber
+}
+
+func TestSkippingRenditionKeepsItsPendingNumbersAtADeferredJump(t *testing.T) {
+	if expected, actual := skipIndexesAfterFailover(t, false); actual != expected {
+		t.Fatalf("index 3 of y has number %d without a cold start, expected %d", actual, expected)
+	}
+	expected, actual := skipIndexesAfterFailover(t, true)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != expected {
+			t.Errorf("index 3 of y has number %d, expected %d as for x", actual, expected)
+		}
+	})
+}
+
 func TestBroadcastOutlastsAMetadataOutageThatBeginsBeforeADeferredJump(t *testing.T) {
 	sim := startIdleBroadcast(t)
 	sim.saveAtOwner(newPartRequest(1, 0, false))

@@ -12,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -75,7 +76,7 @@ func (r *repairReceiver) runRepair(t testing.TB, capacityBps int64) time.Duratio
 	for _, source := range members[1:] {
 		r.node.InspectStream(sim.now, string(source.ID))
 	}
-	if !sim.runUntil(3*time.Minute, func() bool {
+	if !sim.runUntil(10*time.Minute, func() bool {
 		return r.writtenCount == pacedStreamCount*pacedSegmentCount || r.node.GetDiskFault() != ""
 	}) ||
 		r.node.GetDiskFault() != "" {
@@ -167,4 +168,22 @@ func TestRepairFillsASlowLinkThatDeclaresTooLittleCapacity(t *testing.T) {
 	if r.link.maxDelay > time.Second {
 		t.Errorf("longest queue = %v, expected at most 1 s", r.link.maxDelay)
 	}
+}
+
+// One segment takes 250 ms of this link, and the windows take 100 s.
+func TestRepairFillsAVerySlowLinkThatDeclaresTooLittleCapacity(t *testing.T) {
+	const linkBps, maxDuration = 24_000_000, 150 * time.Second
+	measureRepair := func(declaredPercent int64) time.Duration {
+		r := &repairReceiver{disk: fifoDevice{bytesPerSecond: 1e9}, link: fifoDevice{bytesPerSecond: linkBps / 8}, syncTime: time.Millisecond}
+		return r.runRepair(t, linkBps*declaredPercent/100)
+	}
+	if duration := measureRepair(90); duration > maxDuration {
+		t.Fatalf("repair took %v with 90%% of the link declared, expected at most %v", duration, maxDuration)
+	}
+	duration := measureRepair(30)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if duration > maxDuration {
+			t.Errorf("repair took %v with 30%% of the link declared, expected at most %v", duration, maxDuration)
+		}
+	})
 }
