@@ -65,3 +65,55 @@ func TestOneViewerThatReturnsRepeatedlyIsNoSurge(t *testing.T) {
 		t.Errorf("free rate = %d, expected 88000", actual)
 	}
 }
+
+// admitSurge admits displaced viewers until budget, of 1 Mbit/s, keeps all of its free capacity for those that may follow.
+func admitSurge(t *testing.T, budget *Budget) {
+	t.Helper()
+	for budget.GetFreeBps(placement.ViewerMoving) > 0 {
+		budget.AdmitViewer(placement.ViewerDisplaced, 1000)
+	}
+	for range 100 {
+		if !budget.AdmitViewer(placement.ViewerDisplaced, 1000) {
+			t.Fatal("a displaced viewer of the surge was refused")
+		}
+	}
+}
+
+func TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience(t *testing.T) {
+	budget, now := NewBudget(1_000_000), time.Now()
+	for range 480 {
+		budget.AdmitViewer(placement.ViewerNew, 1000)
+	}
+	now = advanceBudget(budget, now, time.Minute)
+	// Four of 480 viewers are replaced in each half second, so the mean watch time is 60 s.
+	replaceViewers := func(duration time.Duration) (refusedCount int) {
+		for end := now.Add(duration); now.Before(end); now = advanceBudget(budget, now, 500*time.Millisecond) {
+			for range 4 {
+				budget.ReleaseViewer(1000)
+				if !budget.AdmitViewer(placement.ViewerNew, 1000) {
+					refusedCount++
+				}
+			}
+		}
+		return refusedCount
+	}
+	replaceViewers(30 * time.Second)
+	admitSurge(t, budget)
+	if refusedCount := replaceViewers(5 * time.Second); refusedCount != 0 {
+		t.Errorf("%d of 40 joins were refused during the surge, expected 0", refusedCount)
+	}
+}
+
+func TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture(t *testing.T) {
+	for delay, expectedBps := range map[time.Duration]int64{0: 40_000, 30 * time.Second: 10_000} {
+		budget := NewBudget(1_000_000)
+		budget.AdmitViewer(placement.ViewerNew, 500_000)
+		now := advanceBudget(budget, time.Now(), time.Minute)
+		budget.ReleaseViewer(500_000)
+		advanceBudget(budget, now, delay)
+		admitSurge(t, budget)
+		if actualBps := budget.GetFreeBps(placement.ViewerNew); actualBps != expectedBps {
+			t.Errorf("free rate in a surge %v after a departure of 50%% = %d, expected %d", delay, actualBps, expectedBps)
+		}
+	}
+}
