@@ -21,9 +21,39 @@ Each row is one run with 935 joins. A temporary log line counted the regions in 
 | 3 Gbit/s | Before | 3 | 1 | 0 | 411 | 86% |
 | | After | 11 | 3 | 0 | 194 | 68% |
 
-**Not explained.** At 2.4 Gbit/s a tenth of the joins is still refused, with a p99 of 5.3 to 5.6 s, and one run without the fix refused fewer. Capacity reserved for repair, and a hold of admissions, were not examined.
+At 2.4 Gbit/s a tenth of the joins was still refused, which had [another cause](#refused-joins-of-an-audience-with-short-watch-times).
 The fix has not run at full size.
 
 **Cost.** A failed region loses its share up to 0.5 s later, with the next summary of another. After a partition, the shares stay for up to 1.5 s.
 
 **Tests.** `TestStandbySharesStayWhileSummariesStopAndResumeAtDifferentTimes` fails without the fix. `TestSilentRegionLosesItsStandbyShareWhileAnotherSendsSummaries` checks the opposite case.
+
+## Refused joins of an audience with short watch times
+
+**Cause.** During a surge of displaced viewers, a server keeps capacity for three times as many, and recent new viewers could have [only 1% of its link](failure-traces.md).
+That constant assumed a mean watch time of 600 s. This workload has 60 s, so its ordinary joins exceeded it. With the shares fixed, the surge reaches all 11 regions, so none had room.
+Without that fix, regions outside the shares stayed open, which probably explains the run with 6 refusals.
+
+A temporary log line recorded 108 refusals at servers. 107 came 3 to 6 s after the cut. In the third of them that was read, no admission hold was set and the repair rate was negligible, so those guesses were wrong.
+The answers `stale-replica` had the same cause: a full server gives that type to a viewer that a stale replica has redirected.
+
+**Fix.** The allowance follows the server's measured turnover: it is the rate that viewers have released, with a time constant of 4.5 s, which is three times the recent joins of a steady audience.
+It stays between 1 and 4% of the link. Each row is one run at 2.4 Gbit/s, without a violation.
+
+| Build | Mean watch time | Refused joins | Join p99 |
+|---|---|---|---|
+| Constant 1% | 60 s | 97 of 935 | 5,584 ms |
+| Constant 1% | 600 s | 2 of 82 | 3,523 ms |
+| Constant 4% | 60 s | 2 of 935 | 1,434 ms |
+| **Measured turnover** | 60 s | 2 of 935 | 1,366 ms |
+
+A constant 4% was not kept, because it would give every raid four times as much of the capacity that displaced viewers need.
+
+**Cost.** For some seconds after many departures, a raid can take that larger share. A raid during a surge was not run with the fix, nor was the full size. The few remaining refusals were not traced.
+
+**Tests.** `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` fails without the fix. `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` checks both limits.
+
+## The offline answers of these runs were true
+
+Each run had 4 to 12 answers 404 `stream-offline`, which were suspected to come from the partition. Three runs with full histories had 20. All came about 3 s into the warm-up, over 10 s before the cut,
+and 0.3 to 1.0 s before the acknowledgement of the stream's first segment. That is the known effect of [a short warm-up](ownership-protocol.md#offline-answers-during-a-short-warm-up). The answers at full size were not traced.
