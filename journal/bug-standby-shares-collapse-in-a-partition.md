@@ -49,7 +49,8 @@ It stays between 1 and 4% of the link. Each row is one run at 2.4 Gbit/s, withou
 
 A constant 4% was not kept, because it would give every raid four times as much of the capacity that displaced viewers need.
 
-**Cost.** For some seconds after many departures, a raid can take that larger share. A raid during a surge was not run with the fix, nor was the full size. The few remaining refusals were not traced.
+**Cost.** For some seconds after many departures, a raid can take that larger share. Simulated at scale 0.02, `peak-region-lost-in-raid` and `peak-region-cut-off` have the same joins, resumes and drops as before.
+Neither a raid during a surge nor the full size has run on real processes with the fix. The few remaining refusals were not traced.
 
 **Tests.** `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` fails without the fix. `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` checks both limits.
 
