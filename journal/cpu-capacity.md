@@ -11,11 +11,11 @@ the viewers' reserve compared the process's use with `GOMAXPROCS`, which Go sets
 | Rule | Reason |
 |---|---|
 | `cpu.CapacityMeter` reads the quota of the control group and its ancestors every 10 s. Both reserves use it | `GOMAXPROCS` is rounded up, to at least 2 |
-| For starts, a server on shared cores counts only on its proportional part of the last spare core | Six servers that each count on all idle time stop at 96% of their core |
-| Other processes count only for 30 s after a tenth of the probes of 2 s were late | A busy neighbor that causes no wait is no reason for a refusal |
+| Other processes count only by the delays that they cause | [Their use](#regressions) does not show what the scheduler would give the server |
 | A server with 128 streams refuses starts above 80%, or while it is saturated. 1.5 ms for each new stream do not count | Otherwise the starts' own cost slows a fleet's start |
 | For 30 s after that, the rate of starts follows the spare capacity | 10 a second are too many for parts on a full core, and too few on an idle one |
-| A directory node offers a refused start to the next server, and a server that limits starts reports itself as slow | Each directory node chose the same server again. An ffmpeg file waits at its server |
+| A directory node offers a refused start to the next server, and a server that limits starts reports itself as slow | Each directory node chose the same server again |
+| A server reports `RefusesStarts` for 4 s after an overload or a refusal. It is then its region's last choice for a stream without holders | An ffmpeg file waits at its server, so the directory node sees no refusal |
 | After a refusal, the Go publisher does not extend an upload beyond its backlog | A first segment that was accepted at 15 to 20 s had expired successors |
 
 Failovers, resumes and ends are no starts, and are not refused.
@@ -23,6 +23,7 @@ Failovers, resumes and ends are no starts, and are not refused.
 ## Measurements
 
 Real processes in the [split layout](limits-of-one-core.md#method), one run each, on four cores of a busy virtual machine whose speed varied by about a third.
+Builds with the reserve also had the estimate of shared cores, which was [removed](#regressions) later.
 All runs are invalid, because viewers wait for refused streams, or by lag. 3,200 broadcasts start on 6 servers and one core:
 
 | Build | Running | The core at the end | Late saves | Dropped uploads |
@@ -40,9 +41,30 @@ Of 800 broadcasts with parts on 3 servers, 29b35bf1 started all and collapsed, w
 **The reserve costs capacity.** In a fast period, one core carried all 800 broadcasts with parts at 96%, with two late saves.
 The quota was tested only with files in a temporary directory, not with a real control group.
 
+## Regressions
+
+An independent, model-run test of the reserve found two on real processes.
+
+**A busy neighbor made a lightly loaded server refuse every start.** For 30 s after late probes, a server counted only on its own use and its proportional part of the cores' idle time.
+Without idle time its share was therefore 100% at any use. Idle time cannot show what the scheduler would take from other processes, which depends on their policies and weights, so the estimate is removed.
+Three servers with 400 streams each shared a core with busy loops, and 20 broadcasts started:
+
+| Busy loops | Started with the estimate, two runs | Started without it, one run | Slowest running save without it |
+|---|---|---|---|
+| 2 with `SCHED_IDLE`, and a pause of 0.3 s | 0 | 20 in 0.1 s | 0.05 s |
+| 5 | 0 | 20 in 0.4 s | 0.29 s |
+| 8 | Not run | 20 in 0.5 s | 0.48 s |
+| 12 | Not run | 0 | 2.3 s |
+
+The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated. The measurements above were not repeated, and their gain is probably smaller now.
+
+**ffmpeg runs did not start at a refusing server, although others had room.** Their files avoided it only as a slow server, and slowness is ignored if over a third of a region reports it.
+`RefusesStarts` has no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
+and those servers counted 159 refusals. With it, all saved 12 of 12 files, without a refusal (one run each). An ffmpeg that uploads directly to a refusing server still waits there.
+
 ## What failed
 
-- **Reading the cores' times only after late probes.** The first estimate came 2 s later, and all 800 broadcasts had started by then. A server that uses 5% of a core now always reads them.
+- **Reading the cores' times only after late probes.** The first estimate came 2 s later, and all 800 broadcasts had started by then.
 - **Shared cores in the viewers' reserve.** In the raid to 26,000 it admitted 17,300 and 20,400 viewers instead of 21,600, and as many fetches stayed unanswered.
   With directory nodes at normal priority only 7,250 were admitted, and 18,800 refused viewers kept the core full. We infer that their load kept the reserve closed.
   In `busy-region-lost` it refused none of 17,000 initial viewers, because joins do not count. So viewers get only the quota.
@@ -50,4 +72,4 @@ The quota was tested only with files in a temporary directory, not with a real c
 ## Tests
 
 `TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
-`TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestUsedShareFollowsTheQuotaAndOtherProcesses` and `TestQuotaLimitsTheCoresAndMayChange`.
+`TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestHLSFileOfANewStreamAvoidsAServerThatRefusesStarts`, `TestUsageIsTheMeanOfOneSegmentDuration` and `TestQuotaLimitsTheCoresAndMayChange`.

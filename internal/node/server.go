@@ -78,7 +78,7 @@ func (p *ServerProcess) runOnce(ctx context.Context, settings config.Server, env
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	defer log.Close()
-	s := &server{member: m, process: p, drain: newDrainState(), cpuCapacity: cpu.NewCapacityMeter(m.cpuMonitor)}
+	s := &server{member: m, process: p, drain: newDrainState(), cpuCapacity: cpu.NewCapacityMeter()}
 	handler, err := s.assembleServices(settings, log)
 	if err != nil {
 		return err
@@ -109,6 +109,7 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsSaturated:        s.cpuMonitor.IsSaturated,
 		IsCongested:        s.cpuMonitor.IsCongested,
 		GetSlowness:        func() cluster.Slowness { return s.ingest.GetSlowness() },
+		RefusesStarts:      func() bool { return s.ingest.RefusesStarts() },
 		GetNetworkDelay:    func() time.Duration { return s.hub.GetQueueDelay() },
 		AcceptsConnections: func() bool { return !s.isRecovering() && !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})

@@ -273,7 +273,7 @@ func (c *testCluster) startServer(index int, disk *memfs.FS) *testServer {
 	server := &testServer{index: index, disk: disk, origin: &fakeOrigin{}, policies: new(accesstest.Policies), mux: accesstest.NewMux()}
 	options := Options{
 		Suspensions: suspension.NewDetector(nil), GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		GetCPUUsage: func() cpu.Usage { return cpu.Usage{AvailableCores: 1} },
+		GetCPUUsage: func() cpu.Usage { return cpu.Usage{MaxCores: 1} },
 		Leases:      access.NewLeases(server.policies),
 		Self:        self, Network: network, Metadata: serverMetadata{c.metadata, self.ID}, Locator: c.metadata, Log: log, Origin: server.origin,
 		Egress:           c.wrapEgress(egress.New(egress.Options{CapacityBps: testCapacityBps, Metrics: prometheus.NewRegistry()})),

@@ -40,6 +40,8 @@ type overloadState struct {
 	limitedSince atomic.Pointer[time.Time] // Nil while all starts are accepted.
 	// startCount is the number of starts that are accepted until the next tick, while they are limited.
 	startCount atomic.Int64
+	// refusedAt is the last time at which a start was refused for any cause, or would have been for an overload.
+	refusedAt atomic.Pointer[time.Time]
 
 	// startFraction is the part of a start that the ticks have not yet added to startCount.
 	startFraction float64
@@ -72,12 +74,13 @@ func (o *overloadState) observeTick(now time.Time, load serverLoad) (runsTimers 
 		o.growthRate += weight * (float64(max(load.streamCount-o.streamCount, 0))/elapsed.Seconds() - o.growthRate)
 		o.busyTime, o.streamCount, o.observedAt = load.busyTime, load.streamCount, now
 	}
-	cpuShare := (load.usage.UsedCores - o.growthRate*startCPUTime.Seconds()) / load.usage.AvailableCores
+	cpuShare := (load.usage.UsedCores - o.growthRate*startCPUTime.Seconds()) / load.usage.MaxCores
 	isProcessFull := load.lacksCPU || load.isSaturated || cpuShare > maxCPUShare
 	switch {
 	case (isProcessFull && load.streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
 		o.overloadedAt = now
 		o.startCount.Store(0)
+		o.refusedAt.Store(&now)
 		o.limitedSince.CompareAndSwap(nil, &now)
 	case now.Sub(o.overloadedAt) > maxStartRetryDelay:
 		o.limitedSince.Store(nil)
@@ -102,7 +105,7 @@ func (o *overloadState) computeStartRate(cpuShare float64) float64 {
 	return spareStreamCount / holderCount / startFillTime.Seconds()
 }
 
-// getSlowness makes a server that limits starts the directory's last choice. An ffmpeg file would wait here, and not go elsewhere.
+// getSlowness makes a server that limits starts the directory's last choice.
 func (o *overloadState) getSlowness() cluster.Slowness {
 	if o.limitedSince.Load() != nil {
 		return cluster.SlownessRecent
@@ -117,6 +120,12 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 		return nil
 	}
 	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))
+}
+
+// RefusesStarts reports whether the server was overloaded, or has refused a start, within minStartRetryDelay. It takes no lock.
+func (s *Service) RefusesStarts() bool {
+	refusedAt := s.overload.refusedAt.Load()
+	return refusedAt != nil && time.Since(*refusedAt) < minStartRetryDelay
 }
 
 // admitStart returns the refusal of a request whose stream has no known holders, or nil. The request ends with endStart.
@@ -148,5 +157,6 @@ func (s *Service) confirmRefusal(ctx context.Context, stream string, refusal *ap
 		return nil
 	}
 	s.metrics.refusedStarts.Inc()
+	s.overload.refusedAt.Store(new(time.Now()))
 	return refusal
 }

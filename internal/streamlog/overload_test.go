@@ -232,7 +232,7 @@ func TestFullEventQueueRefusesStartsBeforeEventsAreLate(t *testing.T) {
 	} {
 		for range step.count {
 			now, busyTime = now.Add(step.duration), busyTime+step.busyTime
-			overload.observeTick(now, serverLoad{busyTime: busyTime, usage: cpu.Usage{AvailableCores: 1}})
+			overload.observeTick(now, serverLoad{busyTime: busyTime, usage: cpu.Usage{MaxCores: 1}})
 		}
 		actual := 0
 		for actual < 1000 && overload.checkStart(testStream) == nil {

@@ -55,7 +55,14 @@ func TestSaturatedServerLimitsStartsBeforeSavesAreLate(t *testing.T) {
 		if actual := server.GetSlowness(); actual != cluster.SlownessRecent {
 			t.Errorf("slowness = %v, expected %v, so that directory nodes prefer other servers", actual, cluster.SlownessRecent)
 		}
+		if !server.RefusesStarts() {
+			t.Error("RefusesStarts = false during the saturation, expected true")
+		}
 		server.publishSegments(t, 1, 2)
+		isSaturated.Store(false)
+		if time.Sleep(minStartRetryDelay + ownership.TickInterval); server.RefusesStarts() {
+			t.Errorf("RefusesStarts = true %v after the saturation, expected false", minStartRetryDelay)
+		}
 	})
 }
 
@@ -67,7 +74,7 @@ func simulateStarts(offeredCount int, streamShare float64, isSaturated func(elap
 	var shares [windowLength]float64
 	startedCount, now := 0, time.Now()
 	for tick := range int(time.Minute / ownership.TickInterval) {
-		elapsed, load := time.Duration(tick)*ownership.TickInterval, serverLoad{streamCount: 2 * startedCount, usage: cpu.Usage{AvailableCores: 1}}
+		elapsed, load := time.Duration(tick)*ownership.TickInterval, serverLoad{streamCount: 2 * startedCount, usage: cpu.Usage{MaxCores: 1}}
 		for _, share := range shares {
 			load.usage.UsedCores += min(share, 1) / float64(windowLength)
 		}

@@ -204,7 +204,7 @@ func (f *embeddedFleet) startIngest(ctx context.Context, self cluster.Member, cl
 	})
 	service, err := streamlog.New(streamlog.Options{
 		GetQueueDelay: func() time.Duration { return 0 }, IsSaturated: func() bool { return false },
-		GetCPUUsage: func() cpu.Usage { return cpu.Usage{AvailableCores: 1} },
+		GetCPUUsage: func() cpu.Usage { return cpu.Usage{MaxCores: 1} },
 		Self:        self, Network: network, Metadata: client, Leases: leases, Log: log, Origin: emptyDelivery{}, Locator: emptyDelivery{},
 		Egress: egress.New(egress.Options{CapacityBps: self.CapacityBps, Metrics: metrics}), UploadBudget: requestbody.NewBudget(maxSegmentBytes),
 		Suspensions: suspension.NewDetector(nil), MaxSegmentBytes: maxSegmentBytes, MaxBitrateBps: 6e6, Logger: slog.New(slog.DiscardHandler), Metrics: metrics,

@@ -2,7 +2,6 @@ package cpu
 
 import (
 	"fmt"
-	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -51,38 +50,23 @@ func FuzzReadQuota(f *testing.F) {
 	})
 }
 
-func TestUsedShareFollowsTheQuotaAndOtherProcesses(t *testing.T) {
-	for name, test := range map[string]struct {
-		coreCount                       int
-		maxCores, usedCores, spareCores float64
-		hasContention                   bool
-		expected                        float64
-	}{
-		"quota of one core":               {8, 1, 0.8, 7, false, 0.8},
-		"own cores":                       {4, 4, 2, 2, true, 0.5},
-		"one of three servers on a core":  {1, 1, 0.3, 0.1, true, 0.9},
-		"other processes cause no wait":   {1, 1, 0.3, 0.1, false, 0.3},
-		"busy machine with spare cores":   {32, 32, 1, 4, true, 0.25},
-		"kernel that reports no idleness": {2, 2, 1, 0, true, 0.5},
-		"idle process":                    {2, 2, 0, 0.1, true, 0},
-	} {
-		meter := NewCapacityMeter(nil)
-		for index := range 2 * capacitySampleCount {
-			elapsed := time.Duration(index) * capacityInterval
-			meter.recordSample(capacitySample{
-				at: time.Unix(0, 0).Add(elapsed), usedTime: time.Duration(test.usedCores * float64(elapsed)),
-				cores: coreTimes{count: test.coreCount, spareTime: time.Duration(test.spareCores * float64(elapsed))},
-			}, test.maxCores, test.hasContention)
+func TestUsageIsTheMeanOfOneSegmentDuration(t *testing.T) {
+	meter := NewCapacityMeter()
+	for index := range 2 * capacitySampleCount {
+		elapsed, expected := time.Duration(index)*capacityInterval, Usage{UsedCores: 0.5, MaxCores: 2}
+		if index+1 < capacitySampleCount {
+			expected.UsedCores = 0
 		}
-		if actual := meter.GetUsage().UsedCores / meter.GetUsage().AvailableCores; !(math.Abs(actual-test.expected) < 0.001) {
-			t.Errorf("%s: used share = %v, expected %v", name, actual, test.expected)
+		meter.recordSample(capacitySample{at: time.Unix(0, 0).Add(elapsed), usedTime: elapsed / 2}, expected.MaxCores)
+		if actual := meter.GetUsage(); actual != expected {
+			t.Errorf("usage after %v = %+v, expected %+v", elapsed, actual, expected)
 		}
 	}
 }
 
 func TestQuotaLimitsTheCoresAndMayChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		meter := NewCapacityMeter(NewMonitor(slog.New(slog.DiscardHandler), NewQueue(), func(time.Time) {}))
+		meter := NewCapacityMeter()
 		directory := t.TempDir()
 		if err := os.CopyFS(directory, fstest.MapFS{"proc/self/cgroup": {Data: []byte("0::/\n")}, "sys/fs/cgroup/cpu.max": {}}); err != nil {
 			t.Fatal(err)
@@ -99,25 +83,4 @@ func TestQuotaLimitsTheCoresAndMayChange(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestContentionNeedsSeveralLateProbesAndEnds(t *testing.T) {
-	monitor := NewMonitor(slog.New(slog.DiscardHandler), NewQueue(), func(time.Time) {})
-	for _, step := range []struct {
-		delay    time.Duration
-		count    int
-		expected bool
-	}{
-		{MinQueueDelay, minContendedCount - 1, false},
-		{MinQueueDelay, 1, true},
-		{0, int(contentionMemory / probeInterval), true},
-		{0, windowLength, false},
-	} {
-		for range step.count {
-			monitor.recordProbe(step.delay)
-		}
-		if actual := monitor.hasContention.Load(); actual != step.expected {
-			t.Errorf("hasContention = %t after %+v", actual, step)
-		}
-	}
 }

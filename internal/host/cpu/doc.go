@@ -25,8 +25,8 @@
 // its quota in that time, not counting 2 ms for each join. In both cases, a server with 200 viewers admits only
 // displaced ones.
 //
-// A server that holds 128 streams starts no broadcast while it is saturated, or uses 80% of its available CPU time.
-// Other processes on its cores reduce that time for 30 s after a tenth of the probes of 2 s were late.
+// A server that holds 128 streams starts no broadcast while it is saturated, or uses 80% of its processors or quota.
+// Other processes on its cores count only by the delays that they cause.
 //
 // The backlog is the time for which deliveries have waited without a break, and without yielding to resumes. From 1 s,
 // a viewer whose segment still waits 5 s after its save loses its slot, and a waiting window fetch gets 503. From 2 s,

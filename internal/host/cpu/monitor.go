@@ -23,9 +23,6 @@ const (
 	windowMask   = 1<<windowLength - 1
 	// minDelayedCount intervals of the window must have had a queue.
 	minDelayedCount = windowLength * 2 / 3
-	// minContendedCount delayed intervals of the window show that the process competes for its cores.
-	minContendedCount = windowLength / 10
-	contentionMemory  = 30 * time.Second
 	// maxHandshakeLimit handshakes in one probe interval need about 50 cores.
 	maxHandshakeLimit = 4096
 	// recoveryMask selects the intervals in which a resume and a queue must coincide for Queue.IsRecovering.
@@ -42,15 +39,12 @@ type Monitor struct {
 	onCongested func(now time.Time)
 
 	isSaturated, isCongested atomic.Bool
-	// hasContention is true until contentionMemory after a window with minContendedCount delayed intervals.
-	hasContention atomic.Bool
-	probe         atomic.Pointer[probe] // Nil before Run.
+	probe                    atomic.Pointer[probe] // Nil before Run.
 
 	// Run owns the fields below. The intervals have one bit for each probe interval, the newest lowest.
 	delayedIntervals, limitedIntervals, resumeIntervals uint64
 	// deliveryBacklog is the time for which deliveries have waited without a break, and pausedTime the time without a handshake.
 	deliveryBacklog, pausedTime time.Duration
-	contentionTime              time.Duration // The remaining time of hasContention.
 	handshakeLimit              int64
 	warningLog                  rate.Sometimes
 }
@@ -109,12 +103,7 @@ func (m *Monitor) recordProbe(delay time.Duration) {
 	if m.delayedIntervals <<= intervalCount; isLate || hasDeliveries {
 		m.delayedIntervals |= 1<<intervalCount - 1
 	}
-	delayedCount := bits.OnesCount64(m.delayedIntervals & windowMask)
-	if m.contentionTime = max(m.contentionTime-probeInterval, 0); delayedCount >= minContendedCount {
-		m.contentionTime = contentionMemory
-	}
-	m.hasContention.Store(m.contentionTime > 0)
-	isSaturated := delayedCount >= minDelayedCount
+	isSaturated := bits.OnesCount64(m.delayedIntervals&windowMask) >= minDelayedCount
 	if m.isSaturated.Store(isSaturated); isSaturated {
 		m.warningLog.Do(func() { m.logger.Warn("process lacks CPU time", "queue_delay", delay) })
 	}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package cpu
-
-func readCoreTimes() coreTimes { return coreTimes{} }
