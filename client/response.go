@@ -64,6 +64,13 @@ func parseBodyDeadline(now time.Duration, header http.Header) time.Duration {
 	return now + time.Duration(milliseconds)*time.Millisecond
 }
 
+const (
+	// minReadCount is the minimum number of reads of a body of at least minReadCount*transportBufferBytes.
+	minReadCount = 8
+	// transportBufferBytes is the default of http.Transport.ReadBufferSize.
+	transportBufferBytes = 4 << 10
+)
+
 // bodyReader reports each read of a segment body to the policy, and measures the throughput.
 type bodyReader struct {
 	attempt *attempt
@@ -80,8 +87,9 @@ type bodyReader struct {
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
-	// The first read is not timed. If it took most of a buffered body, a transport that delays reads would seem fast.
-	if limit := r.contentLength / 2; r.byteCount == 0 && limit > 0 {
+	// A transport that limits its rate delays a read before or after it returns the bytes, so the measurement
+	// omits the time of either the last or the first read. Neither may take most of a buffered body.
+	if limit := max(r.contentLength/minReadCount, min(r.contentLength/2, transportBufferBytes)); limit > 0 {
 		buffer = buffer[:min(int64(len(buffer)), limit)]
 	}
 	length, err := r.content.Read(buffer)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/client"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/timing"
 )
@@ -88,5 +89,69 @@ func TestGoViewerWithASlowTransportGetsNoLateSegment(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// pacingTransport delays each read of a response body until rateBps has covered the previous read. It records the latest
+// api.HeaderTransfer, and supports one request at a time.
+type pacingTransport struct {
+	http.RoundTripper
+	rateBps    int64
+	nextReadAt time.Time
+	report     api.TransferReport
+}
+
+func (t *pacingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.report = api.ParseTransferReport(request.Header.Get(api.HeaderTransfer))
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil {
+		response.Body = &pacedBody{ReadCloser: response.Body, transport: t}
+	}
+	return response, err
+}
+
+type pacedBody struct {
+	io.ReadCloser
+	transport *pacingTransport
+	hasRead   bool
+}
+
+// Read first returns the bytes that were buffered with the headers, and then fills buffer, as an http.Transport on a fast link does.
+func (b *pacedBody) Read(buffer []byte) (int, error) {
+	const bufferedBytes = 3000
+	if !b.hasRead {
+		b.hasRead, buffer = true, buffer[:min(len(buffer), bufferedBytes)]
+	}
+	time.Sleep(time.Until(b.transport.nextReadAt))
+	length, err := io.ReadFull(b.ReadCloser, buffer)
+	b.transport.nextReadAt = time.Now().Add(timing.ComputeTransferTime(length, b.transport.rateBps))
+	return length, err
+}
+
+func TestGoViewerMeasuresATransportThatWaitsBeforeEachRead(t *testing.T) {
+	for _, percent := range []int64{70, 95, 150} {
+		runScenarioWithCapacity(t, 1000*shapedBitrateBps, func(t *testing.T, f *fixture) {
+			link := f.startNetwork().newTransport(1, func() int64 { return 1000 * shapedBitrateBps })
+			defer link.CloseIdleConnections()
+			transport := &pacingTransport{RoundTripper: link, rateBps: shapedBitrateBps * percent / 100}
+			viewer, err := client.NewViewer(client.ViewerOptions{DirectoryURLs: []string{"http://a"}, Stream: shapedStream, Transport: transport})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for range 2 {
+				f.saveShapedSegment()
+				if _, err := viewer.ReceiveSegment(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			expected := timing.ComputeTransferTime(shapedSegmentSize, transport.rateBps)
+			if actual := transport.report.Time; (actual - expected).Abs() > timeouts.PathAllowance {
+				t.Errorf("reported transfer time at %d%% of the bitrate = %v, expected %v within %v", percent, actual, expected, timeouts.PathAllowance)
+			}
+			if err := viewer.Close(t.Context()); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second) // The link finishes its last packets.
+		})
 	}
 }
