@@ -30,15 +30,10 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	state := selection.State{
 		CurrentAt: proven.currentAt, IsFirst: p.isFirst, IsBehind: newest.Number > after+1, Newest: p.describeRemainder(newest),
 		BitrateBps: proven.Location.BitrateBps, IsNewPath: p.progress.history.GetHighestNumber() == 0, SwitchAt: switchAt, HasEnded: proven.Ended,
-		IsSaturated: p.service.options.IsSaturated(),
+		IsSaturated: p.service.options.IsSaturated(), NewPathRoundTrip: p.estimateNewPathRoundTrip(),
 	}
 	var limited selection.Estimate
 	state.Estimate, limited = p.extrapolateEstimate(findLargestAbove(proven.Snapshot, after), state.BitrateBps)
-	if self := &p.service.options.Self; state.IsNewPath && p.Region != self.Region {
-		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
-			state.NewPathRoundTrip = cluster.EstimateRoundTrip(origin, self.Coordinates)
-		}
-	}
 	var successor *segment.Segment
 	if state.IsBehind && !p.isFirst {
 		successor = p.findSuccessor(ctx, proven.Snapshot, after)
@@ -60,6 +55,16 @@ func (p *poll) chooseBody(ctx context.Context, proven provenSnapshot, after uint
 	case selection.SendNewest:
 		p.body = newest
 	}
+}
+
+// estimateNewPathRoundTrip returns selection.State.NewPathRoundTrip.
+func (p *poll) estimateNewPathRoundTrip() time.Duration {
+	if self := &p.service.options.Self; p.progress.history.GetHighestNumber() == 0 && p.Region != self.Region {
+		if origin, isKnown := p.service.options.Roster.GetRoster().GetCoordinates(p.Region); isKnown {
+			return cluster.EstimateRoundTrip(origin, self.Coordinates)
+		}
+	}
+	return 0
 }
 
 // extrapolateEstimate returns the estimate for a body of size bytes. limited differs from it if only much smaller bodies suggest a

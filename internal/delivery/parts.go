@@ -8,6 +8,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/delivery/selection"
 	"bitlark.example/bitlark/internal/replica"
 	"bitlark.example/bitlark/internal/segment"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -16,7 +17,7 @@ import (
 )
 
 // Only the direct successor of a viewer's last segment is streamed, and only while the viewer keeps up. Joins, backlogs,
-// markers and slow links get whole segments, so a streamed response needs none of the rules of package selection.
+// markers and slow links get whole segments, so a streamed response needs only its deadline from package selection.
 
 // partsQuery is api.QueryParts and api.QueryOffset.
 type partsQuery struct {
@@ -262,8 +263,7 @@ func (p *poll) writePart(ctx context.Context, writer http.ResponseWriter, info s
 			if whole != nil {
 				p.recordShortSegment(whole)
 				p.service.metrics.segmentAge.Observe(time.Since(whole.SavedAt).Seconds())
-				// A reset for this server's own delay would only add a handshake to its load.
-				deadline := timing.GetLater(whole.SavedAt.Add(timeouts.BodyDeadline), time.Now().Add(timeouts.ResumeAllowance))
+				deadline := selection.ComputeStreamedDeadline(whole.SavedAt, time.Now(), p.estimateNewPathRoundTrip())
 				p.body = whole
 				p.watchBody(ctx, len(whole.Body)-p.parts.offset, deadline, streamedObserver{p})
 			}

@@ -104,6 +104,14 @@ func (c Choice) ComputeBodyDeadline(startAt time.Time) time.Time {
 	return timing.GetEarlier(extended, limit)
 }
 
+// ComputeStreamedDeadline is ComputeBodyDeadline for the last bytes of a segment that is streamed in parts. They get at least
+// timeouts.ResumeAllowance. Slow start with newPathRoundTrip, which is State.NewPathRoundTrip, adds to that within the freshness bound.
+func ComputeStreamedDeadline(savedAt, startAt time.Time, newPathRoundTrip time.Duration) time.Time {
+	minDeadline := startAt.Add(timeouts.ResumeAllowance)
+	deadline := timing.GetLater(savedAt.Add(timeouts.BodyDeadline), minDeadline.Add(slowStartRoundTrips*newPathRoundTrip))
+	return timing.GetLater(minDeadline, timing.GetEarlier(deadline, savedAt.Add(timeouts.FreshnessBound-timeouts.PathAllowance)))
+}
+
 // ChooseSegment returns the response for state. No body may occupy the connection at state.SwitchAt, so
 // one that can wait does so until then. A viewer that stays gets it afterwards.
 func ChooseSegment(state State) Choice {
