@@ -45,7 +45,10 @@ The viewer allows 1.4 s of silence.
 
 Five runs do not show the gain in drops, but the reads do. `pause-30s` and `dense` were not repeated. Two further runs, one before and one after, were invalid because other programs used their cores.
 The run with the remaining drop shared its cores too, and also had a save of 2.3 s. Its viewer had just been moved, and its first body there was cut off 1.07 s after the headers, followed by `slow-link`.
-The suspicion is slow start on a path of 300 ms, against the 1 s that a late streamed body gets. That is not traced.
+The suspicion is slow start on a path of 300 ms, against the 1 s that a late streamed body gets. That run is not traced.
+The code confirms the gap: an ordinary first body for a viewer of another region allows five round trips, and a streamed one allowed none. Now it does, up to an age of 5.6 s. A segment older than 4.6 s still gets 1 s.
+`TestFirstStreamedBodyForADistantViewerHasTimeForSlowStart` was reset at 5.0 s without that. The workload was not repeated. A link that collapses at such a move is reset up to 0.6 s later, and its refusal can then be late.
+Sending a whole segment instead was rejected: the viewer could skip one of which it lacks only a part.
 
 `dense` [has violations without parts too](fault-runs.md). Two here are `resume-late` of slow links. In another, a viewer that was redirected during a pause asked its former server again, and then canceled that attempt.
 

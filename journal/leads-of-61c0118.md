@@ -30,6 +30,19 @@ The Go viewer times a body from the end of its first read. On a fast link that r
 Those are single runs of 130 s in real time, with a delay that ignores cancellation. With one that obeys it, no segment was late, but abandoned bodies left 45 deliveries instead of 62 at 70% of the bitrate.
 The first read now takes at most half of the body. An application that is slow *between* calls of `ReceiveSegment` is unchanged: the promises do not charge that time.
 
+That fix was incomplete. An independent, model-run test still got segments after 6.06 to 6.25 s at 95% of the bitrate. Its program was not kept, so the cause is that of our own reproduction.
+A limiter can also wait *before* a read, for the bytes of the previous one. The first read returns the rest of the transport's 4 KiB buffer and the second all other bytes, so the viewer reported 58 ms for a body of 2.9 s.
+In a `net.Conn`, the wait then precedes the next headers, which also shifts the body's timeout. Every read now takes at most an eighth of the body, or 4 KiB if that is more, but never over half.
+
+| A `net.Conn` that waits before each read; real processes, one run of 116 s each | Highest age before | Over 6 s | After |
+|---|---|---|---|
+| 1.5 MB at 95% | 6.68 s | 7 of 56 | 4.85 s |
+| 1.5 MB at 85% | 6.92 s | 11 of 50 | 4.81 s |
+| 150 kB at 95% | 6.78 s | 7 of 57 | 4.53 s |
+
+**Wrong guess:** that a limiter around the response's body would show it. The body's timeout kept that at 4.92 s. **Cost:** at least eight reads of a body instead of two.
+**Test:** `TestGoViewerMeasuresATransportThatWaitsBeforeEachRead`.
+
 ## Late HLS segments for 50 s after a pause of the owner: open
 
 A player asks for every segment of a backlog, and its reservation carries only the bitrate. It keeps its lag until it gets spare capacity, and the repair after a takeover has the first claim on that.
