@@ -1,6 +1,6 @@
 # A paused Go viewer reported a slow link
 
-**Found by** an experiment, after viewers on fast links had got `slow-link` at full size while their hosts stalled. A Go viewer on loopback was stopped inside a body of 1.5 MB, for 5.5 to 7.5 s.
+**Found by** an experiment, after viewers on fast links had got `slow-link` at full size while their hosts stalled. A Go viewer on loopback was stopped inside a body of 1.5 MB, for 7.5 to 9.5 s.
 5 of 12 then got 503 `slow-link`, with a predicted time of about 8 s, and waited for its `Retry-After`.
 
 **Cause.** After the pause, the silence timeout races with the read. If the read won, the viewer's report included the pause.
