@@ -19,3 +19,5 @@
 
 **Tests.** These stay expected failures, so that a player's repair shows: `TestGStreamerJoinsAnOldFMP4Broadcast`, `TestGStreamerContinuesAfterTheRestartOfAnFMP4Broadcast`,
 `TestChromiumPlayerContinuesAfterAGapInsideASegment` and `TestVideoJSPlaysLowLatencyHLSWithoutFreezes`.
+
+The wait for three segments on `low-latency.m3u8` with fMP4 has a cost: in one independent, model-run test, hls.js showed a new broadcast's first frame after 3.5 s instead of 0.45 s.

@@ -24,8 +24,9 @@ func (s *Service) HasRoomForSaves(ctx context.Context, saveBps int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.HoldTime)
 	defer cancel()
 	for _, key := range s.slots.selectMovedViewers(excessBps) {
+		// ViewerMoving would find only the region's existing replicas, and ViewerDisplaced would count on the reserve for failures.
 		request := placement.RouteRequest{
-			Stream: string(key), Region: s.options.Self.Region, Kind: placement.ViewerMoving, ExcludedServer: s.options.Self.ID,
+			Stream: string(key), Region: s.options.Self.Region, Kind: placement.ViewerNew, ExcludedServer: s.options.Self.ID,
 		}
 		if target, _, _ := s.routeViewer(ctx, request, timeouts.PathAllowance); target.Role != cluster.RoleServer {
 			return false

@@ -1,6 +1,10 @@
 package delivery
 
-import "testing"
+import (
+	"testing"
+
+	"bitlark.example/bitlark/internal/placement"
+)
 
 func TestSavesFitOnlyIfNoViewerIsDropped(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
@@ -20,8 +24,14 @@ func TestSavesFitOnlyIfNoViewerIsDropped(t *testing.T) {
 		f.takeRoutes()
 		f.setRouteTarget("b")
 		expectRoom(5, true)
-		if routes := f.takeRoutes(); len(routes) != 2 {
+		routes := f.takeRoutes()
+		if len(routes) != 2 {
 			t.Errorf("lookups = %+v, expected one for each of the 2 viewers that would move", routes)
+		}
+		for _, route := range routes {
+			if route.Kind != placement.ViewerNew {
+				t.Errorf("lookup kind = %v, expected %v, which finds any server with room outside the reserve", route.Kind, placement.ViewerNew)
+			}
 		}
 	})
 }
