@@ -3,6 +3,7 @@ package clip
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -91,19 +92,23 @@ func (s *service) selectJoinableSegments(request *http.Request, segments []api.W
 	if err != nil {
 		return nil, err
 	}
-	first := 0
+	first, tracks := 0, media.TrackList{}
 	for _, index := range boundaries {
 		previous, next := descriptions[index-1], descriptions[index]
+		// A track that is interrupted in the first segment can have returned since.
+		maps.Copy(tracks, descriptions[first].tracks.SelectSampledTracks())
+		maps.Copy(tracks, previous.tracks.SelectSampledTracks())
 		needsSamples := segments[index].GetDuration() >= media.MaxSampleInterval
-		if !descriptions[first].tracks.SelectSampledTracks().CanContinueTracks(next.tracks, needsSamples) ||
+		if !tracks.CanContinueTracks(next.tracks, needsSamples) ||
 			previous.timing.Duration > 0 && next.timing.Duration > 0 && next.timing.RestartsTimestamps(previous.timing) {
 			first = index
+			clear(tracks)
 		}
 	}
 	return segments[first:], nil
 }
 
-// readDescriptions describes the first of segments, those whose index is in boundaries, and in MP4 their predecessors.
+// readDescriptions describes the first of segments, those whose index is in boundaries, and their predecessors.
 // The other elements of the result are zero.
 func (s *service) readDescriptions(request *http.Request, segments []api.WindowSegment, boundaries []int) ([]mediaDescription, error) {
 	stream, err := api.GetStreamName(request)
@@ -114,7 +119,7 @@ func (s *service) readDescriptions(request *http.Request, segments []api.WindowS
 	reads, ctx := errgroup.WithContext(request.Context())
 	reads.SetLimit(maxConcurrentReads)
 	for index, listed := range segments {
-		if index == 0 || slices.Contains(boundaries, index) || vod.IsMP4(listed.ContentType) && slices.Contains(boundaries, index+1) {
+		if index == 0 || slices.Contains(boundaries, index) || slices.Contains(boundaries, index+1) {
 			reads.Go(func() (err error) {
 				if err = ctx.Err(); err == nil {
 					descriptions[index], err = s.readDescription(request, stream, listed)

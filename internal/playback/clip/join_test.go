@@ -1,7 +1,9 @@
 package clip
 
 import (
+	"encoding/binary"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,6 +48,30 @@ func TestClipJoinsNoBroadcastsWithDifferentTracks(t *testing.T) {
 	}
 }
 
+func TestAudioDropoutIsNoChangeOfTracks(t *testing.T) {
+	video, both, dropout := encodeSegment(t, "-an -f mpegts"), encodeSegment(t, "-f mpegts"), []byte(nil)
+	const packetSize, audioPID = 188, 0x101
+	for packet := range slices.Chunk(both, packetSize) {
+		if binary.BigEndian.Uint16(packet[1:])&0x1fff != audioPID {
+			dropout = append(dropout, packet...)
+		}
+	}
+	for name, test := range map[string]struct {
+		bodies   [][]byte
+		expected string
+	}{
+		"in the first segment":   {[][]byte{dropout, both, both}, "1.ts 2.ts | 3.ts"},
+		"before a discontinuity": {[][]byte{both, dropout, both}, "1.ts 2.ts | 3.ts"},
+		"before a removed track": {[][]byte{both, dropout, video}, "3.ts"},
+	} {
+		window := newWindowOfBroadcasts(media.ContentTypeMPEGTS, test.bodies...)
+		window.listing.Segments[1].Discontinuity = false
+		if actual := describeClip(newHandler(window), formatRange(0, 20)); actual != test.expected {
+			t.Errorf("%s: clip = %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
 func TestClipJoinsNoBroadcastsWhoseMP4TimestampsRestart(t *testing.T) {
 	const options = " -f mp4 -use_editlist 0 -avoid_negative_ts disabled -movflags +frag_keyframe+empty_moov+default_base_moof+frag_discont"
 	early, middle, late := encodeSegment(t, options), encodeSegment(t, "-output_ts_offset 30"+options), encodeSegment(t, "-output_ts_offset 60"+options)
@@ -67,8 +93,8 @@ func TestClipReadsOnlyTheSegmentsAtADiscontinuityAndEachOnce(t *testing.T) {
 	for range 20 {
 		requests.Go(func() { describeClip(handler, formatRange(0, 20)) })
 	}
-	if requests.Wait(); window.readCount.Load() != 2 {
-		t.Errorf("read count = %d, expected 2 for the segments 1 and 5", window.readCount.Load())
+	if requests.Wait(); window.readCount.Load() != 3 {
+		t.Errorf("read count = %d, expected 3 for the segments 1, 4 and 5", window.readCount.Load())
 	}
 }
 
