@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | `%v.m3u8` with `-hls_playlist_type vod` mixed two variants, and the run was then refused | `00.ts` alone counted as a name without a prefix | That needs two names |
-| `out_%v.m3u8` with `vod` and `-start_number 10` saved ten files | `out_01` counted as the prefix | If `0` and `1` precede the shared digits, or those have the length of a time, all are the number |
+| `out_%v.m3u8` with `vod` and `-start_number 10` saved ten files | `out_01` counted as the prefix | Undone, see below. Shared digits with the length of a time are all the number |
 | `v%v.m3u8` with `vod` and fMP4 saved one file | `init_0.mp4` matched only a whole word | None. The 400 names the option that avoids it (see below) |
 | `file-%Y%m%d%H%M%S-%%04d.ts` saved one file | Each file had another pattern | A file in the variant's playlist is the variant's. Patterns omit dates, for files without a playlist |
 | `%s.ts` with `vod` or `-hls_list_size 1` had false discontinuities | Only a playlist with both files showed that no file lay between | So do timestamps that continue those of the server's last file |
@@ -13,6 +13,18 @@
 **Result.** With ffmpeg 9, 17 of 18 combinations of these options saved 13 of 13 files without a discontinuity. That was with the rule that is withdrawn below, without which `v%v.m3u8` with fMP4 fails too.
 
 **Tests.** `TestFileNamesWithATimeAreSavedWithoutDiscontinuities`, `TestVariantsWithoutPlaylistsKeepAllFiles`, `TestFirstFilesShowTheirVariants`, `TestSectionsAreAssignedOnlyByTheirNames`.
+
+## Regressions
+
+A second independent test found three.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `name:cam01` and `name:cam11` with `vod` got a false discontinuity and 409 | Their first files look like those of `%v` with `-start_number 10` | That rule is removed, so the default start number wins again. `TestVariantsWithStartNumber10KeepAllFiles` is the expected failure |
+| `name:2048x1024` and `name:2000x1000` with `vod` saved no file | Both counted as dates | A date needs a valid month and day, and no `x` |
+| `%Y-%m-%d_%H-%M-%S.ts` got 409 with advice about run names at the next minute | The final number wraps | A later time without a higher index gets 400 that names `-strftime`, at the server of the last file. `TestOnlyAWrappedFinalNumberIsRefusedForStrftime` |
+
+A time without seconds is still not omitted from a pattern, because a variant's name after a date, such as `_240` and `_140`, would then be taken for one.
 
 ## What remains
 

@@ -46,3 +46,7 @@ With etcd and between two segments, the numbers stayed consecutive, and no playe
 
 On `low-latency.m3u8`, Shaka Player stopped in each of five runs of MPEG-TS with an abandoned segment, with fillers or without. In at least two, it kept requesting a part of that segment. hls.js continued in all.
 `TestMediaSequenceNumbersStayConsecutiveAcrossARestartOfBothHolders` is the expected failure. Consecutive numbers need a proof that the disks have lost no listed segment, which a restarted pair lacks.
+
+An independent, model-run test found that fillers depend on a server's state. In 3 of 5 runs one variant lacked them, and once gained them later, so its `EXT-X-MEDIA-SEQUENCE` fell by 2. A redirect removed them early in 4 of 4.
+hls.js, Shaka Player, video.js and the watch page continued; playbin3 was not run. A second variant's index needs no listing, and so lacks the segment before the jump (`TestAllVariantsOfASessionHaveTheSameFillers`).
+Requiring that listing was not built: the playlist would get 503 while the window is unreadable, just after a restart of its holders.

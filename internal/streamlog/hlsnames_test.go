@@ -1,6 +1,7 @@
 package streamlog_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -49,27 +50,63 @@ func TestFileNamesWithATimeAreSavedWithoutDiscontinuities(t *testing.T) {
 	}
 }
 
-func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
+// uploadTwoVariants sends the files of two variants without playlists. It returns an error unless all are saved, the second variant's as expectedName.
+func uploadTwoVariants(t *testing.T, expectedName string, formatName func(variant, index int) string) (failure error) {
 	const fileCount = 13
 	bodies, nullPacket := generateBodies(fileCount), "\x47\x1f\xff\x10"+strings.Repeat("\xff", 184)
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		for index, body := range bodies {
+			for variant := range 2 {
+				c.pending.Go(func() { c.putFile(0, "1/"+formatName(variant, index), body+strings.Repeat(nullPacket, variant)) })
+			}
+			time.Sleep(2 * time.Second)
+		}
+		c.waitForFiles()
+		uploads, err := c.GetService(0).ListRenditionUploads(c.t.Context(), streamlog.HLSTestStream, expectedName)
+		if len(uploads) != fileCount || uploads[0].GetRenditionName() != expectedName || strings.Count(c.responses.String(), ".ts 201") != 2*fileCount {
+			failure = errors.Join(err, fmt.Errorf("rendition %s has %d files, expected %d:\n%s", expectedName, len(uploads), fileCount, &c.responses))
+		}
+	})
+	return failure
+}
+
+func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
 	for expectedName, formatName := range map[string]func(variant, index int) string{
 		"1":     func(variant, index int) string { return fmt.Sprintf("%d%d.ts", variant, index) },
-		"out_1": func(variant, index int) string { return fmt.Sprintf("out_%d%d.ts", variant, index+10) },
+		"cam11": func(variant, index int) string { return fmt.Sprintf("cam%d1%d.ts", variant, index) },
+		"2048x1024": func(variant, index int) string {
+			return fmt.Sprintf("%s_%d.ts", []string{"2000x1010", "2048x1024"}[variant], index)
+		},
 		"v1-20270131235900": func(variant, index int) string {
 			return fmt.Sprintf("v%d-202701312359%02d-%d.ts", variant, 2*index, index)
 		},
 	} {
+		if err := uploadTwoVariants(t, expectedName, formatName); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The variants out_01 and out_11 with the default start number have the same first files.
+func TestVariantsWithStartNumber10KeepAllFiles(t *testing.T) {
+	err := uploadTwoVariants(t, "out_1", func(variant, index int) string { return fmt.Sprintf("out_%d%d.ts", variant, index+10) })
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOnlyAWrappedFinalNumberIsRefusedForStrftime(t *testing.T) {
+	bodies := generateBodies(2)
+	for fileName, expectedCount := range map[string]int{"2027-01-31_10-06-01.ts": 1, "2027-01-31_10-04-01.ts": 0} {
 		runWithHLSCluster(t, func(c *hlsCluster) {
-			for index, body := range bodies {
-				for variant := range 2 {
-					c.pending.Go(func() { c.putFile(0, "1/"+formatName(variant, index), body+strings.Repeat(nullPacket, variant)) })
-				}
-				time.Sleep(2 * time.Second)
+			for index, name := range []string{"2027-01-31_10-05-59.ts", fileName} {
+				c.putFile(0, "1/index.m3u8", fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2.0,\n%s\n", index, name))
+				c.putFile(0, "1/"+name, bodies[index])
 			}
-			c.waitForFiles()
-			uploads, err := c.GetService(0).ListRenditionUploads(c.t.Context(), streamlog.HLSTestStream, expectedName)
-			if len(uploads) != fileCount || uploads[0].GetRenditionName() != expectedName || strings.Count(c.responses.String(), ".ts 201") != 2*fileCount {
-				c.t.Errorf("rendition %s has %d files with error %v, expected %d:\n%s", expectedName, len(uploads), err, fileCount, &c.responses)
+			if actual := strings.Count(c.responses.String(), ".ts 400"); actual != expectedCount {
+				c.t.Errorf("%d responses with status 400, expected %d:\n%s", actual, expectedCount, &c.responses)
 			}
 		})
 	}

@@ -44,8 +44,8 @@ func decodeFileName(name string) string {
 	return decoded.String()
 }
 
-// timePattern matches the usual fields of -strftime: a date with an optional time of day, or %s.
-var timePattern = regexp.MustCompile(`20\d\d\D?[01]\d\D?[0-3]\d(\D?[0-2]\d(\D?[0-5]\d){2})?|1\d{9}`)
+// timePattern matches the usual fields of -strftime: a date with an optional time of day, or %s. 2048x1024 is a picture size.
+var timePattern = regexp.MustCompile(`20\d\d[^\dxX]?(0[1-9]|1[0-2])[^\dxX]?(0[1-9]|[12]\d|3[01])(\D?[0-2]\d(\D?[0-5]\d){2})?|1\d{9}`)
 
 // maskTimes replaces the times before the final number of stem, which differ between the files of one variant.
 func maskTimes(stem string) string {

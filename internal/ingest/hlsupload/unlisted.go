@@ -52,13 +52,8 @@ func findSharedNumber(stems []string) string {
 			shared = shared[1:]
 		}
 	}
-	// %v numbers unnamed variants from 0, as in out_010 and out_110 with -start_number 10.
-	isNumbered := slices.ContainsFunc(stems, func(stem string) bool {
-		prefix, isFirst := strings.CutSuffix(stem, "0"+shared)
-		return isFirst && slices.Contains(stems, prefix+"1"+shared)
-	})
-	isTime := len(shared) >= len(strconv.Itoa(minTimestampIndex))             // -hls_start_number_source
-	if !isWhole && !isNumbered && !isTime && strings.HasSuffix(shared, "0") { // The default start number, as in cam110 and cam210.
+	isTime := len(shared) >= len(strconv.Itoa(minTimestampIndex)) // -hls_start_number_source
+	if !isWhole && !isTime && strings.HasSuffix(shared, "0") {    // The default start number, as in cam110 and cam210.
 		return shared[len(strings.TrimRight(shared, "0")):]
 	}
 	return shared

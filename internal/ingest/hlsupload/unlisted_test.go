@@ -38,7 +38,7 @@ func TestFirstFilesShowTheirVariants(t *testing.T) {
 		{"cam110.ts cam210.ts", 0, "cam11=cam11 cam21=cam21"},
 		{"00.ts 10.ts", 0, "0=0 1=1"},
 		{"7200.ts 3600.ts", 0, "72=72 36=36"},
-		{"out_010.ts out_110.ts out_210.ts", 0, "out_0=out_0 out_1=out_1 out_2=out_2"},
+		{"cam010.ts cam110.ts", 0, "cam01=cam01 cam11=cam11"},
 		{"cam11800000000.ts cam21800000000.ts", 0, "cam1=cam1 cam2=cam2"},
 		{"0.ts 10.ts", 0, "="},
 		{"v05.ts v15.ts", 0, "v0=v0 v1=v1"},

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
@@ -75,10 +76,22 @@ func (r *run) checkOnlyVariant(ctx context.Context, record metadata.EncoderRecor
 			return r.refuseRun(ctx, separateTracksCause)
 		}
 		return newVariantProblem(f.name)
+	case r.hasWrappedIndex(f):
+		return api.NewInvalidRequest("file %.60q has a later time but no higher final number than its predecessor; end -strftime names in %%s", f.name)
 	case f.index < record.MinIndex:
 		return api.NewProblem(http.StatusConflict, api.ProblemIndexPassed, "file %d of run %d is late, expected at least file %d", f.index, r.name, record.MinIndex)
 	}
 	return nil
+}
+
+// hasWrappedIndex reports whether the name of f has a later time than the last saved file, but no higher index. A late file has an earlier time.
+func (r *run) hasWrappedIndex(f *file) (hasWrapped bool) {
+	getPrefix := func(name string) string { return strings.TrimRight(getStem(name), decimalDigits) }
+	r.readState(func() {
+		lastSaved := r.lastSaved[f.rendition]
+		hasWrapped = lastSaved != nil && f.index <= lastSaved.index && getPrefix(f.name) > getPrefix(lastSaved.name)
+	})
+	return hasWrapped
 }
 
 func selectVariant(record *metadata.EncoderRecord, f *file) error {

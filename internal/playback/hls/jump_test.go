@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const (
@@ -67,4 +68,27 @@ func TestOnlyASessionThatPassesAJumpAndNeedsFillersGetsThem(t *testing.T) {
 			t.Errorf("%s: playlist = %s, expected only the newest segment", name, actual)
 		}
 	}
+}
+
+func TestAllVariantsOfASessionHaveTheSameFillers(t *testing.T) {
+	f := newRenditionFixture(t)
+	f.saveSegments(3, func(first *segment.Segment) { first.Renditions = f.declared })
+	f.saveSegments(1, jumpToNumber1000)
+	countFillers := func(file string) int {
+		request, response := httptest.NewRequest(http.MethodGet, f.buildPath(1, file), nil), httptest.NewRecorder()
+		request.Header.Set("User-Agent", userAgentChromium)
+		if f.mux.ServeHTTP(response, request); response.Code != http.StatusOK {
+			t.Fatalf("status of %s = %d, expected 200", file, response.Code)
+		}
+		return strings.Count(response.Body.String(), fillerInfix)
+	}
+	if actual := countFillers("high~media.m3u8"); actual != fillerCount {
+		t.Fatalf("high has %d fillers, expected %d", actual, fillerCount)
+	}
+	actual := countFillers("low~media.m3u8")
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != fillerCount {
+			t.Errorf("low has %d fillers, expected %d", actual, fillerCount)
+		}
+	})
 }
