@@ -2,10 +2,13 @@ package segmenter
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/media"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
@@ -60,19 +63,63 @@ func TestLowFrameRateKeepsSegmentDurations(t *testing.T) {
 	}
 }
 
+// Audio ends the parts during the delay, so a segment can become longer. Its duration must still be that of its pictures.
 func TestDelayOfAllRenditionsKeepsSegmentDurations(t *testing.T) {
+	const frameDuration = 40 * time.Millisecond
+	for _, lag := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+		for start := 4 * time.Second; start < 6200*time.Millisecond; start += 490 * time.Millisecond {
+			for end := start; end < 13*time.Second; end += 1270 * time.Millisecond {
+				name := fmt.Sprintf("video delayed from %v to %v, with a lag of %v in the second track", start, end, lag)
+				arrivals := slices.Concat(generatedTrack{}.generateFrames(0), generatedTrack{lag: lag}.generateFrames(1))
+				slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) }) // The delay keeps their order.
+				for index, next := range arrivals {
+					if next.at > start {
+						arrivals[index].at = max(next.at, end)
+					}
+				}
+				var durations, videoDurations [2]time.Duration
+				var segmentEnds [2][]time.Duration
+				writeArrivals(t, append(arrivals, generatedTrack{isAudio: true}.generateFrames(0)...), Options{
+					SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20,
+					EmitPart: func(part Part) error {
+						index := part.Rendition
+						durations[index] += part.Duration
+						if videoDurations[index] += time.Duration(media.CountVideoFrames(part.Body).Frames) * frameDuration; !part.IsLast {
+							return nil
+						}
+						if (durations[index] - videoDurations[index]).Abs() > alignmentTolerance {
+							t.Fatalf("%s: segment %d of rendition %d ends at %v, expected %v", name, part.Index, index, durations[index], videoDurations[index])
+						}
+						segmentEnds[index] = append(segmentEnds[index], videoDurations[index])
+						return nil
+					},
+				})
+				if !slices.Equal(segmentEnds[0], segmentEnds[1]) {
+					t.Fatalf("%s: segments end at %v, expected equal times in both renditions", name, segmentEnds)
+				}
+				for cut := 2 * time.Second; cut <= groupInputDuration; cut += 2 * time.Second {
+					if mayBeOmitted := end-start > maxTimestampStep && cut > start-lag && cut < end; !mayBeOmitted && !slices.Contains(segmentEnds[0], cut) {
+						t.Fatalf("%s: segments end at %v, expected one at %v", name, segmentEnds[0], cut)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The parts have reached 8 s when the keyframes at 6 and 8 s arrive, so the segment from 4 s ends at the keyframe at 10 s.
+func TestDelayedKeyframeEndsNoSegmentThatHasPassedIt(t *testing.T) {
+	const second = time.Second
 	arrivals := slices.Concat(generatedTrack{}.generateFrames(0), generatedTrack{}.generateFrames(1), generatedTrack{isAudio: true}.generateFrames(0))
 	for index, next := range arrivals {
-		if next.frame.SampleCount == 0 && next.at > 5*time.Second {
-			arrivals[index].at = max(next.at, 8500*time.Millisecond)
+		if next.frame.SampleCount == 0 && next.at > 5*second {
+			arrivals[index].at = max(next.at, 8800*time.Millisecond)
 		}
 	}
 	actual, _ := cutArrivals(t, arrivals)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if expected := slices.Repeat([]time.Duration{2 * time.Second}, 8); !slices.Equal(actual, expected) {
-			t.Errorf("durations = %v, expected %v", actual, expected)
-		}
-	})
+	if expected := []time.Duration{2 * second, 2 * second, 6 * second, 2 * second, 2 * second, 2 * second}; !slices.Equal(actual, expected) {
+		t.Errorf("durations = %v, expected %v", actual, expected)
+	}
 }
 
 // Chromium cannot decode an H.264 recovery point twice in a row.

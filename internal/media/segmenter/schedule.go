@@ -65,6 +65,8 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 			isUndecided := func(other *rendition) bool { return other.track.IsVideo && len(other.main.frames) > 0 }
 			return mustDecide || r.track.IsVideo || !slices.ContainsFunc(g.renditions, isUndecided)
 		}
+	} else if g.hasEmittedAudioAfter(frame.DTS) {
+		return true
 	} else if isCut, isDecided := g.compareKeyframes(r, frame.PTS, frame.PTS-last.pts); !isDecided || !isCut {
 		return isDecided || mustDecide
 	}
@@ -77,6 +79,16 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 	}
 	g.schedule.addBoundary(boundary{frame.PTS, max(last.index+1, lowestNext, max(highestNext, 1)-1)}, g.options.SegmentDuration)
 	return true
+}
+
+// hasEmittedAudioAfter reports whether audio has ended a part of a video rendition after dts, and after that rendition's latest
+// picture. The duration of that part cannot be corrected, so a delayed keyframe at dts cannot end the segment.
+// After a loss of video, the next keyframe starts a period in any case.
+func (g *Group) hasEmittedAudioAfter(dts time.Duration) bool {
+	return slices.ContainsFunc(g.renditions, func(r *rendition) bool {
+		p := r.period
+		return p != nil && p.main == kindVideo && !p.hasLoss[kindVideo] && p.partStart > max(dts+alignmentTolerance, p.clocks[kindVideo].dts)
+	})
 }
 
 // compareKeyframes decides whether the keyframe of r at pts ends a segment of the duration elapsed. It ignores the tracks that lag.
