@@ -28,9 +28,10 @@ func (p *Publisher) OpenBroadcast(ctx context.Context) error {
 		return ErrClosed
 	}
 	p.isOpened = true
-	deadline := time.Now().Add(busyTimeout)
 	isWaiting := true
 	result, err := p.sendOpenRequest(ctx, isWaiting)
+	// The wait begins at the first answer, because the previous broadcast uploads its backlog at the end of an outage.
+	deadline := time.Now().Add(busyTimeout)
 	for hasProblemType(err, api.ProblemStreamBusy) && isWaiting && timing.SleepFor(ctx, busyRetryDelay) {
 		isWaiting = time.Now().Before(deadline)
 		result, err = p.sendOpenRequest(ctx, isWaiting)

@@ -26,7 +26,7 @@ var (
 	errRateLimit = errors.New("encoder exceeds a limit of the cluster")
 )
 
-// Connection is one encoder's connection. Only Close is called concurrently with other methods.
+// Connection is one encoder's connection. Only Close and IsResponsive are called concurrently with other methods.
 type Connection interface {
 	RemoteAddr() net.Addr
 	// ReadStreamKey runs the handshake up to the encoder's STREAM.KEY.
@@ -37,11 +37,7 @@ type Connection interface {
 	ReceiveMedia(sink Sink) error
 	// Close interrupts the other methods. It may be called several times.
 	Close() error
-}
-
-// datagramConnection is a Connection that does not end when its encoder exits.
-type datagramConnection interface {
-	// IsResponsive reports whether the encoder has recently sent any packet after the handshake. Any goroutine may call it.
+	// IsResponsive reports whether the encoder has recently sent any packet, which a running one does even without media.
 	IsResponsive() bool
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media/elementary"
 	"bitlark.example/bitlark/internal/media/segmenter"
 	"bitlark.example/bitlark/internal/timeouts"
@@ -33,7 +34,7 @@ type receiver struct {
 	// segmenterError is the error after which the segmenter is not usable.
 	segmenterError           error
 	frameTimer               *time.Timer
-	frameAt                  time.Time
+	frameAt                  atomic.Pointer[time.Time] // startedAt before the first frame.
 	hasNewFrame, hasAnyFrame atomic.Bool
 	startedAt                time.Time // Immutable.
 	hasFrameSinceLoss        bool
@@ -43,6 +44,7 @@ type receiver struct {
 
 func newReceiver(ctx context.Context, s *session, uploads *uploadGroup) *receiver {
 	r := &receiver{session: s, uploads: uploads, startedAt: time.Now()}
+	r.frameAt.Store(&r.startedAt)
 	r.segmenter = segmenter.NewGroup(segmenter.Options{
 		SegmentDuration: s.options.SegmentDuration, PartDuration: timeouts.PartDuration, MaxSegmentBytes: s.options.MaxSegmentBytes, PrefersMP4: s.options.PrefersMP4,
 		StartDelay: s.openDuration, ReportWarning: s.reportWarning,
@@ -65,7 +67,7 @@ func (r *receiver) receiveMedia(ctx context.Context) error {
 		return err
 	}
 	if err != nil {
-		if err = cmp.Or(context.Cause(ctx), err); time.Since(r.frameAt) > maxTailAge {
+		if err = cmp.Or(context.Cause(ctx), err); time.Since(*r.frameAt.Load()) > maxTailAge {
 			return err
 		}
 	}
@@ -74,13 +76,15 @@ func (r *receiver) receiveMedia(ctx context.Context) error {
 
 func (r *receiver) WriteFrame(frame elementary.Frame) error {
 	r.segmenterError = r.segmenter.WriteFrame(frame)
-	r.frameAt, r.hasFrameSinceLoss = time.Now(), true
+	now := time.Now()
+	r.frameAt.Store(&now)
+	r.hasFrameSinceLoss = true
 	r.hasNewFrame.Store(true)
 	r.hasAnyFrame.Store(true)
 	if !r.segmenter.IsAwaitingKeyframe() {
-		r.decodableAt = r.frameAt
+		r.decodableAt = now
 	}
-	if r.frameAt.Sub(r.decodableAt) < keyframeTimeout {
+	if now.Sub(r.decodableAt) < keyframeTimeout {
 		r.frameTimer.Reset(frameTimeout)
 	}
 	return r.segmenterError
@@ -89,13 +93,17 @@ func (r *receiver) WriteFrame(frame elementary.Frame) error {
 // takeActivity reports whether a frame has arrived since its previous call, or the first one is still due. Without the
 // latter, two encoders with a long lookahead would replace each other. Any goroutine may call it.
 func (r *receiver) takeActivity() bool {
-	if r.hasNewFrame.Swap(false) {
-		return true
-	}
-	if connection, isDatagram := r.connection.(datagramConnection); isDatagram && !connection.IsResponsive() {
-		return false
-	}
-	return !r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance
+	return r.hasNewFrame.Swap(false) || r.isFirstFrameDue()
+}
+
+func (r *receiver) isFirstFrameDue() bool {
+	return !r.hasAnyFrame.Load() && time.Since(r.startedAt) < firstFrameAllowance && r.connection.IsResponsive()
+}
+
+// isSilent reports whether the encoder has been inactive for the time after which the cluster replaces a broadcast without
+// uploads. Any goroutine may call it.
+func (r *receiver) isSilent() bool {
+	return time.Since(*r.frameAt.Load()) > api.HeartbeatTimeout && !r.isFirstFrameDue()
 }
 
 func (r *receiver) MarkLoss(track elementary.Track, cause string) error {

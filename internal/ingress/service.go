@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Service struct {
 	rejectionLog   *rate.Limiter
 	broadcastCount atomic.Int64
 	clusterError   atomic.Pointer[error] // The result of the latest probe of the directory nodes.
+	// receivers maps a stream to the *receiver of its latest session, until that session has uploaded its backlog.
+	receivers sync.Map
 }
 
 // NewService returns a Service that is unhealthy until MonitorCluster reaches a directory node.

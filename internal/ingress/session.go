@@ -33,6 +33,7 @@ type session struct {
 	protocol   string
 	connection Connection
 	logger     *slog.Logger
+	stream     string // Empty before readCredentials.
 	// cancel closes the connection. The first cause is the result of the session.
 	cancel          context.CancelCauseFunc
 	isAuthenticated bool
@@ -106,7 +107,7 @@ func (s *session) readCredentials() (*client.Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.logger = s.logger.With("stream", stream)
+	s.stream, s.logger = stream, s.logger.With("stream", stream)
 	publisher, err := client.NewPublisher(client.PublisherOptions{
 		URLs: s.options.DirectoryURLs, Stream: stream, Key: key, Transport: s.options.Transport,
 		OnRetry: s.recordRetry, GetInputWarning: s.warnings.describeRecentWarnings,
@@ -117,13 +118,24 @@ func (s *session) readCredentials() (*client.Publisher, error) {
 	return publisher, nil
 }
 
+// openBroadcast waits beyond the timeout of publisher while the stream's previous connection at this ingress is silent.
+// Only the backlog of that connection keeps the stream busy then.
 func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher) error {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	startedAt := time.Now()
-	err := publisher.OpenBroadcast(ctx)
-	s.openDuration = time.Since(startedAt)
-	return classifyClusterError(err)
+	for startedAt := time.Now(); ; {
+		previous, hasPrevious := s.receivers.Load(s.stream)
+		err := publisher.OpenBroadcast(ctx)
+		s.openDuration = time.Since(startedAt)
+		switch problem, isProblem := errors.AsType[*client.Problem](err); {
+		case !isProblem || problem.Type != api.ProblemStreamBusy:
+			return classifyClusterError(err)
+		case ctx.Err() != nil: // The wait was too short to show another encoder.
+			return fmt.Errorf("%w: the previous broadcast is not replaced within %v", ErrUnavailable, openTimeout)
+		case !hasPrevious || !previous.(*receiver).isSilent():
+			return ErrStreamBusy
+		}
+	}
 }
 
 func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher) error {
@@ -142,6 +154,8 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 		return started
 	}}
 	input := newReceiver(ctx, s, uploads)
+	s.receivers.Store(s.stream, input)
+	defer s.receivers.CompareAndDelete(s.stream, input)
 	startTask(func() error {
 		if err := publisher.SendHeartbeats(ctx, input.takeActivity); ctx.Err() == nil {
 			return classifyClusterError(err)

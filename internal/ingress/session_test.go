@@ -41,6 +41,7 @@ type fakeConnection struct {
 
 func (c *fakeConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv6loopback} }
 func (c *fakeConnection) Reject(error)         {}
+func (c *fakeConnection) IsResponsive() bool   { return true }
 func (c *fakeConnection) Close() error         { c.cancel(); return nil }
 
 func (c *fakeConnection) ReadStreamKey() (string, error) {

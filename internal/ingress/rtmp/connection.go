@@ -84,6 +84,7 @@ func (c *connection) Reject(cause error) {
 }
 
 func (c *connection) ReceiveMedia(sink ingress.Sink) error {
+	c.startKeepAlive()
 	c.meter.allowMedia()
 	c.chunks.input, c.chunks.maxBufferBytes = bufio.NewReaderSize(c.chunks.input, readBufferSize), maxMessageBytes
 	tags := tagParser{sink: sink, tracks: make(map[elementary.Track]*track)}
