@@ -37,7 +37,15 @@ The queue was then tried for them too, and undone after an independent, model-ru
 | Playlist of an audio-only rendition, for 32 s with a delay of 8 s | 32.02 s | 38.02 s |
 
 So they queue audio only up to the pause threshold, which keeps parts short where an encoder drops video. `TestRenditionsShareTheirCuts` bounds the delay of a part by 0.5 s again.
-`TestDelayOfAllRenditionsKeepsSegmentDurations` is an expected failure.
+
+Both attempts assumed that each keyframe must end a segment. That is impossible with this bound: before the video arrives, the input equals a pause, whose parts must pass the keyframe's time in the open segment.
+But the durations can be true. **A keyframe now ends no segment if audio has ended a part over 100 ms after it**, so the segment ends at the next one, as after a pause.
+With video delayed from 5 to 8.8 s, the durations were 4.5, 0.0 and 1.5 s for three intervals of 2 s. They are now one segment of 6 s. No part is later than before. Measured on generated frames only.
+
+Cost: that segment is longer, which can raise the target duration as a pause does. The part that gets the delayed pictures has more video than its duration.
+
+The expected failure demanded segments of 2 s. `TestDelayOfAllRenditionsKeepsSegmentDurations` now demands, for many delays, that each segment of each rendition lasts as long as its pictures,
+and that only keyframes within the delay are passed. `TestDelayedKeyframeEndsNoSegmentThatHasPassedIt` has the exact durations.
 
 ## Open
 

@@ -16,6 +16,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media/elementary"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -78,44 +79,63 @@ func (c *endingConnection) ReceiveMedia(sink Sink) (err error) {
 	return io.EOF
 }
 
+// reconnectCase has an outage from 1 s, and a second connection at 6.1 s.
+type reconnectCase struct {
+	firstDuration, outageDuration, saveInterval time.Duration
+	isHalfOpen, usesAnotherIngress              bool
+}
+
+// runReconnect returns "accepted", or the result label of the second connection's refusal.
+func runReconnect(t *testing.T, test reconnectCase) (result string) {
+	synctest.Test(t, func(t *testing.T) {
+		outageStart := time.Now().Add(time.Second)
+		cluster := &recoveringCluster{outageStart: outageStart, outageEnd: outageStart.Add(test.outageDuration), saveInterval: test.saveInterval}
+		firstService := newTestService(cluster)
+		firstService.admission.maxBroadcastCount = 2
+		service := firstService
+		if test.usesAnotherIngress {
+			service = newTestService(cluster)
+		}
+		first, next := &endingConnection{duration: test.firstDuration, isHalfOpen: test.isHalfOpen}, &endingConnection{}
+		first.closed, first.cancel = context.WithCancel(t.Context())
+		next.closed, next.cancel = context.WithCancel(t.Context())
+		var sessions sync.WaitGroup
+		defer sessions.Wait()
+		sessions.Go(func() { firstService.ServeConnection(t.Context(), "first", first) })
+		time.Sleep(6100 * time.Millisecond)
+		if service.ServeConnection(t.Context(), "next", next); next.isAccepted.Load() {
+			result = "accepted"
+			return
+		}
+		for _, label := range []string{"busy", resultUnavailable} {
+			if testutil.ToFloat64(service.metrics.connections.WithLabelValues("next", label)) == 1 {
+				result = label
+			}
+		}
+	})
+	return result
+}
+
 func TestReconnectIsNotRefusedForTheBacklogOfItsPredecessor(t *testing.T) {
 	const second = time.Second
-	for name, test := range map[string]struct {
-		firstDuration, outageDuration, saveInterval time.Duration
-		isHalfOpen, usesAnotherIngress              bool
-		// expectedResult is that of a refusal, or empty.
-		expectedResult string
-	}{
-		"outage during the open request": {firstDuration: 6 * second, outageDuration: 9 * second, usesAnotherIngress: true},
-		"slow backlog":                   {firstDuration: 6 * second, outageDuration: 6 * second, saveInterval: second / 4},
-		"slow backlog, half open":        {firstDuration: 6 * second, outageDuration: 6 * second, saveInterval: second / 4, isHalfOpen: true},
-		"backlog beyond the timeout":     {firstDuration: 6 * second, outageDuration: 13 * second, saveInterval: second / 4, expectedResult: resultUnavailable},
-		"active encoder":                 {firstDuration: 30 * second, outageDuration: 6 * second, expectedResult: "busy"},
+	for test, expected := range map[reconnectCase]string{
+		{firstDuration: 6 * second, outageDuration: 9 * second, usesAnotherIngress: true}:                   "accepted",
+		{firstDuration: 6 * second, outageDuration: 6 * second, saveInterval: second / 4}:                   "accepted",
+		{firstDuration: 6 * second, outageDuration: 6 * second, saveInterval: second / 4, isHalfOpen: true}: "accepted",
+		{firstDuration: 6 * second, outageDuration: 13 * second, saveInterval: second / 4}:                  resultUnavailable,
+		{firstDuration: 30 * second, outageDuration: 6 * second}:                                            "busy",
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				start := time.Now()
-				cluster := &recoveringCluster{outageStart: start.Add(second), outageEnd: start.Add(second + test.outageDuration), saveInterval: test.saveInterval}
-				firstService := newTestService(cluster)
-				firstService.admission.maxBroadcastCount = 2
-				service := firstService
-				if test.usesAnotherIngress {
-					service = newTestService(cluster)
-				}
-				first, next := &endingConnection{duration: test.firstDuration, isHalfOpen: test.isHalfOpen}, &endingConnection{}
-				first.closed, first.cancel = context.WithCancel(t.Context())
-				next.closed, next.cancel = context.WithCancel(t.Context())
-				var sessions sync.WaitGroup
-				defer sessions.Wait()
-				sessions.Go(func() { firstService.ServeConnection(t.Context(), "first", first) })
-				time.Sleep(6100 * time.Millisecond)
-				service.ServeConnection(t.Context(), "next", next)
-				if actual, expected := next.isAccepted.Load(), test.expectedResult == ""; actual != expected {
-					t.Errorf("isAccepted = %t after %v, expected %t", actual, time.Since(start), expected)
-				} else if !expected && testutil.ToFloat64(service.metrics.connections.WithLabelValues("next", test.expectedResult)) != 1 {
-					t.Errorf("the refusal after %v has another result, expected %q", time.Since(start), test.expectedResult)
-				}
-			})
-		})
+		if actual := runReconnect(t, test); actual != expected {
+			t.Errorf("%+v: result = %q, expected %q", test, actual, expected)
+		}
 	}
+}
+
+func TestReconnectAtAnotherIngressWaitsForASlowBacklog(t *testing.T) {
+	actual := runReconnect(t, reconnectCase{firstDuration: 6 * time.Second, outageDuration: 6 * time.Second, saveInterval: time.Second / 4, usesAnotherIngress: true})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != "accepted" {
+			t.Errorf("result = %q, expected an accepted connection", actual)
+		}
+	})
 }
