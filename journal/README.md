@@ -382,6 +382,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-raid-lost-at-rejoin](bug-raid-lost-at-rejoin.md): The watch page lost a raid when it had to join again
 - [bug-raid-to-unavailable-target](bug-raid-to-unavailable-target.md): Followers left a healthy source for a target that could not be served
 - [bug-rate-limit-reset](bug-rate-limit-reset.md): A new broadcast ID reset the rate limit
+- [bug-reconnect-refused-as-another-encoder](bug-reconnect-refused-as-another-encoder.md): An encoder's reconnect was refused as another encoder
 - [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
 - [bug-recorder-exit-status](bug-recorder-exit-status.md): A recorder exited with 0 although segments had expired unrecorded
 - [bug-recorder-omits-segments](bug-recorder-omits-segments.md): The recorder omitted segments, and exited with 0
