@@ -78,9 +78,24 @@ or the survivor's open segment together with an entry that its backup may have d
 **A deferred jump needs etcd.** If a holder fails around a cold start, and etcd stops again before the open segment ends, the broadcast waits for etcd. A lost epoch may have any later number of the reservation,
 and only a new record can grant others. `TestBroadcastOutlastsAMetadataOutageThatBeginsBeforeADeferredJump` is the expected failure.
 
+**So does the jump of a renewal,** although no holder fails. An independent, model-run test of etcd outages found this regression and the next one on processes. The code before the renewal's jump passes both cases.
+With 20 broadcasts of parts whose renewals were due, and a round trip of 120 ms, etcd was down for 8 s, ran for 2 to 2.5 s, and stopped for 20 s. In three runs, 5, 6 and 9 broadcasts saved nothing in the second outage.
+Without the delay, one did so in one of four timings. `isRenewalJumpDue` seals at the first boundary after etcd's return, and `ensureRecentRecord` accepts an answer that is 1 s old,
+so owners sealed 0.5 s and more after etcd had stopped, with about 99,000 positions left. Each further cold start within 10 s of a jump causes another jump.
+The suggested fix, not tried: unless it is urgent, the jump waits until `ColdStartSeenAt` is a minute old. A crash loop then seals nothing, but an outage at the later jump still stops the broadcast.
+`TestBroadcastOutlastsAnOutageAtARenewalJump` is the expected failure.
+
+**A reservation runs down if that jump finds no moment.** The renditions are never level, or the backup's round trip exceeds about half a part, so that each part cancels the transition before the backup answers.
+There was no jump with parts of 0.4 s at 220 ms, or of 0.2 s at 120 ms. `extendReservedLimit` forces it only in the last 1/128, where `awaitsJump` blocks uploads even without etcd.
+In three of three runs with renditions, a late outage stopped the broadcast after 39 indexes of 60 s. Without the earlier restart of etcd, all 200 were saved.
+By reasoning, the tolerated outage falls linearly to 0, from only 100,000 positions if the restart precedes the first renewal: 1.9 h for three renditions with parts of 0.2 s.
+Each cancelled attempt also reads the record. With 20 streams at 220 ms, etcd served 66 to 87 reads a second instead of 16 to 19.
+The suggested fix, not tried: an `urgentJumpDivisor` of about 4, together with an `isRenewalJumpUrgent` that is false while `isMetadataFailing`. A return to the stored `DeferredMinimum` would bring back the worse bugs above.
+`TestLaggingRenditionsOutlastALateOutage` is the expected failure.
+
 **A rendition that is ahead waits for the others** before a deferred jump, and up to 6 s for a silent one. A rendition that is silent or skips an index then loses its pending numbers, because nothing is closed early.
 `TestSkippingRenditionKeepsItsPendingNumbersAtADeferredJump` is the expected failure for a skip.
-Without a holder's failure, only renditions that are never level wait, once, at the end of the reservation, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
+Without a holder's failure, renditions that are never level wait, once, at the end of the reservation, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
 A fix needs pending numbers that outlast a jump, which was not attempted.
 
 **If every clock is behind at the cold start,** no rule helps. Start etcd twice from one copy, with the same readings of all clocks and servers with empty disks. Both runs have the same inputs, so a stream gets the same first number.
