@@ -16,6 +16,8 @@
 
 Not chosen: an RTMP ping, which an encoder need not read before its first frame; and a close after few unanswered probes, which would end connections that recover.
 
+**Correction.** A later test showed that the real ingress [sends no probe](bug-regressions-at-becdeae6.md), so the break before the first frame is still open. That contradicts the one run above.
+
 **Cost.** One probe a second on a silent RTMP connection, and one small allocation for each frame.
 
 **What remains.** At another ingress, a reconnect is still refused while the backlog takes over 1.5 s, because the owner cannot tell a backlog from a live encoder. `TestReconnectAtAnotherIngressWaitsForASlowBacklog` is an expected failure.

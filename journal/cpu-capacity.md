@@ -56,7 +56,7 @@ Three servers with 400 streams each shared a core with busy loops, and 20 broadc
 | 8 | Not run | 20 in 0.5 s | 0.48 s |
 | 12 | Not run | 0 | 2.3 s |
 
-The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated. The measurements above were not repeated, and their gain is probably smaller now.
+The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated. In a later test of that layout, late saves [exceeded those before the reserve](bug-regressions-at-becdeae6.md).
 
 **ffmpeg runs did not start at a refusing server, although others had room.** Their files avoided it only as a slow server, and slowness is ignored if over a third of a region reports it.
 `RefusesStarts` has no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
