@@ -50,6 +50,10 @@ type Upload struct {
 	RequestID uint64
 	// Run describes a file of ffmpeg, whose broadcast the owner chooses.
 	Run ownership.RunFile
+	// FollowsOwner is true if a directory node has forwarded the upload, and will send the later ones to the stream's owner.
+	FollowsOwner bool
+	// RequiresLocalStart, with FollowsOwner, forbids a start at another server, which would get the files that this one awaits.
+	RequiresLocalStart bool
 	// Renditions are all those of the broadcast, and Rendition names that of Body. Both are zero in a broadcast without renditions.
 	// The first upload fixes the names and the default, and a later one can raise the bitrates. BitrateBps is then unused.
 	// Index counts the segments, so it is the same in all renditions for the same media time.

@@ -109,7 +109,6 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 		IsSaturated:        s.cpuMonitor.IsSaturated,
 		IsCongested:        s.cpuMonitor.IsCongested,
 		GetSlowness:        func() cluster.Slowness { return s.ingest.GetSlowness() },
-		RefusesStarts:      func() bool { return s.ingest.RefusesStarts() },
 		GetNetworkDelay:    func() time.Duration { return s.hub.GetQueueDelay() },
 		AcceptsConnections: func() bool { return !s.isRecovering() && !s.isCertificateUnusable() && !s.connections.IsFull() },
 	})

@@ -36,8 +36,6 @@ type ServerLoad struct {
 	IsCongested bool
 	// Slowness covers the process and its incoming link.
 	Slowness cluster.Slowness
-	// RefusesStarts is true while the server would probably refuse a stream without holders.
-	RefusesStarts bool
 }
 
 // ReplicaReport is the state of one stream on one server.

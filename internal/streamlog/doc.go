@@ -4,6 +4,6 @@
 // ingest.Publisher by forwarding each upload to the stream's owner (forward.go), answers for its own state (holder.go), and
 // reads from whichever server stores a segment (read.go). A read reports absence only with proof from both holders or the record.
 //
-// The node runs one event at a time, by priority (eventqueue.go). A server without spare time refuses new broadcasts (overload.go).
-// So does one whose viewers need the link (linkbudget.go).
+// The node runs one event at a time, by priority (eventqueue.go). A server without spare time starts no broadcast (overload.go),
+// nor does one whose viewers need the link (linkbudget.go). Both pass it to a server that can (delegation.go).
 package streamlog

@@ -67,3 +67,19 @@ func (m keyedMetadata) IsKeyCurrent(_, key string, _ int64) bool         { retur
 func (c HLSTestCluster) GetService(index int) *Service { return c.servers[index].Service }
 func (c HLSTestCluster) StopServer(index int)          { c.servers[index].stop() }
 func (c HLSTestCluster) IsLive() bool                  { return c.metadata.getRecord(testStream).Live }
+
+// OverloadServer makes a server refuse starts for its CPU time, and returns a function that selects a server as a directory node does.
+func (c HLSTestCluster) OverloadServer(index int) (selectServer func() int) {
+	overload := &c.servers[index].overload
+	c.servers[index].events.runEvent(classControl, func() {
+		overload.limitedSince.Store(new(time.Now()))
+		overload.overloadedAt, overload.utilization = time.Now(), 1e30 // It takes minutes to decay.
+	})
+	return func() int {
+		if c.metadata.getRecord(testStream).Owner.ID != "" {
+			owner, _ := c.getHolders()
+			return owner.index
+		}
+		return index
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -48,6 +49,8 @@ type hlsCluster struct {
 	etcdDelay   time.Duration
 	saveDelay   time.Duration
 	userAgent   string
+	// isForwarded gives each file the request ID of a directory node.
+	isForwarded bool
 	// blockedUntil delays the uploads of each server.
 	blockedUntil [4]time.Time
 	// unlistedUntil fails the listings of each server.
@@ -164,6 +167,9 @@ func (c *hlsCluster) putFile(server int, name, body string) {
 	url := fmt.Sprintf("/ingest/%s/secret%d/%s", streamlog.HLSTestStream, c.keyVersion.Load(), name)
 	request := httptest.NewRequest(http.MethodPut, url, strings.NewReader(body))
 	request.Header.Set("User-Agent", c.userAgent)
+	if c.isForwarded {
+		request.Header.Set(api.HeaderRequestID, fmt.Sprint(crc32.ChecksumIEEE([]byte(name))))
+	}
 	c.muxes[server].ServeHTTP(response, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -120,16 +120,16 @@ func (s *Service) getDeclaredBitrate(request *logpb.SubmitRequest) int64 {
 }
 
 // checkLink returns the refusal of a start whose saves would drop viewers, or nil. The start counts until endStart.
-func (s *Service) checkLink(ctx context.Context, request *logpb.SubmitRequest) (endStart func(), refusal *api.Problem) {
+func (s *Service) checkLink(ctx context.Context, stream string, bitrateBps int64) (endStart func(), refusal *api.Problem) {
 	if s.options.HasRoomForSaves == nil {
 		return func() {}, nil
 	}
-	totalBps, endStart := s.link.beginStart(request.Stream, s.getDeclaredBitrate(request))
+	totalBps, endStart := s.link.beginStart(stream, bitrateBps)
 	if s.options.HasRoomForSaves(ctx, totalBps) {
 		return endStart, nil
 	}
 	endStart()
-	return func() {}, api.NewStartRefusal(request.Stream, minStartRetryDelay)
+	return func() {}, api.NewStartRefusal(stream, minStartRetryDelay)
 }
 
 // acquireLink precedes the forwarding of request. Only the owner can tell whether an upload will be saved, so a sender

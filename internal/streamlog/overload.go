@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
@@ -40,8 +39,6 @@ type overloadState struct {
 	limitedSince atomic.Pointer[time.Time] // Nil while all starts are accepted.
 	// startCount is the number of starts that are accepted until the next tick, while they are limited.
 	startCount atomic.Int64
-	// refusedAt is the last time at which a start was refused for any cause, or would have been for an overload.
-	refusedAt atomic.Pointer[time.Time]
 
 	// startFraction is the part of a start that the ticks have not yet added to startCount.
 	startFraction float64
@@ -80,7 +77,6 @@ func (o *overloadState) observeTick(now time.Time, load serverLoad) (runsTimers 
 	case (isProcessFull && load.streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
 		o.overloadedAt = now
 		o.startCount.Store(0)
-		o.refusedAt.Store(&now)
 		o.limitedSince.CompareAndSwap(nil, &now)
 	case now.Sub(o.overloadedAt) > maxStartRetryDelay:
 		o.limitedSince.Store(nil)
@@ -105,14 +101,6 @@ func (o *overloadState) computeStartRate(cpuShare float64) float64 {
 	return spareStreamCount / holderCount / startFillTime.Seconds()
 }
 
-// getSlowness makes a server that limits starts the directory's last choice.
-func (o *overloadState) getSlowness() cluster.Slowness {
-	if o.limitedSince.Load() != nil {
-		return cluster.SlownessRecent
-	}
-	return cluster.SlownessNone
-}
-
 // checkStart returns the refusal of a stream without holders, or nil.
 func (o *overloadState) checkStart(stream string) *api.Problem {
 	since := o.limitedSince.Load()
@@ -122,41 +110,50 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 	return api.NewStartRefusal(stream, min(minStartRetryDelay+2*max(time.Since(*since), 0), maxStartRetryDelay))
 }
 
-// RefusesStarts reports whether the server was overloaded, or has refused a start, within minStartRetryDelay. It takes no lock.
-func (s *Service) RefusesStarts() bool {
-	refusedAt := s.overload.refusedAt.Load()
-	return refusedAt != nil && time.Since(*refusedAt) < minStartRetryDelay
-}
-
-// admitStart returns the refusal of a request whose stream has no known holders, or nil. The request ends with endStart.
-func (s *Service) admitStart(ctx context.Context, request *logpb.SubmitRequest) (endStart func(), err error) {
-	endStart, refusal := func() {}, s.overload.checkStart(request.Stream)
-	if refusal == nil {
-		endStart, refusal = s.checkLink(ctx, request)
+// admitStart returns the refusal of a request whose stream has no known holders, or the server that is to start it instead of
+// this one, if any. The request ends with endStart.
+func (s *Service) admitStart(
+	ctx context.Context, request *logpb.SubmitRequest, mode delegationMode,
+) (delegate string, endStart func(), err error) {
+	stream, bitrateBps := request.Stream, s.getDeclaredBitrate(request)
+	endStart, refusal := func() {}, s.overload.checkStart(stream)
+	lacksCPU := refusal != nil
+	if !lacksCPU {
+		endStart, refusal = s.checkLink(ctx, stream, bitrateBps)
 	}
 	if refusal == nil {
-		return endStart, nil
+		return "", endStart, nil
 	}
-	return endStart, s.confirmRefusal(ctx, request.Stream, refusal)
+	if hasHolders, err := s.hasHolders(ctx, stream); hasHolders || err != nil {
+		return "", endStart, err
+	}
+	if mode == delegateAlways || mode == delegateWithinLink && lacksCPU {
+		delegate = s.findDelegate(ctx, stream, bitrateBps)
+	}
+	if delegate != "" {
+		if refusal = nil; mode == delegateWithinLink {
+			endStart, refusal = s.checkLink(ctx, stream, bitrateBps)
+		}
+	}
+	if refusal != nil {
+		s.metrics.refusedStarts.Inc()
+		return "", endStart, refusal
+	}
+	return delegate, endStart, nil
 }
 
-// confirmRefusal returns nil if stream has holders, and otherwise refusal or a 503. A restarted server knows no holders,
-// and a lookup can fail, so only the record shows that the request is a start. Holders that it finds enter the route cache.
-func (s *Service) confirmRefusal(ctx context.Context, stream string, refusal *api.Problem) error {
+// hasHolders returns a 503 if the answer is unknown. A restarted server knows no holders, and a lookup can fail,
+// so only the record shows that a request is a start. Holders that it finds enter the route cache.
+func (s *Service) hasHolders(ctx context.Context, stream string) (bool, error) {
 	readContext, cancel := context.WithTimeout(ctx, getMetadataTimeout(s.options.Metadata, metadataTimeout))
 	defer cancel()
 	record, err := s.readRecord(readContext, stream)
 	s.metrics.countMetadataCall("read", err)
 	if err != nil {
 		if s.locateRoute(ctx, stream).GetOwner() != "" {
-			return nil
+			return true, nil
 		}
-		return api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the holders of stream %q are unknown: %v", stream, err)
+		return false, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the holders of stream %q are unknown: %v", stream, err)
 	}
-	if s.routes.mergeRoute(stream, logpb.EncodeRoute(record)).GetOwner() != "" {
-		return nil
-	}
-	s.metrics.refusedStarts.Inc()
-	s.overload.refusedAt.Store(new(time.Now()))
-	return refusal
+	return s.routes.mergeRoute(stream, logpb.EncodeRoute(record)).GetOwner() != "", nil
 }

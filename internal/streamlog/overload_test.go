@@ -25,6 +25,7 @@ func TestOverloadedServerRefusesOnlyNewBroadcasts(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 1)
 		var queueDelay atomic.Int64
+		c.refuseStarts(c.servers[1])
 		c.servers[0].stop()
 		c.changeOptions = func(options *Options) {
 			options.GetQueueDelay = func() time.Duration { return time.Duration(queueDelay.Load()) }

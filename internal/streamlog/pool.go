@@ -32,6 +32,7 @@ type holder interface {
 	DescribeStream(ctx context.Context, request *logpb.DescribeRequest, options ...grpc.CallOption) (*logpb.DescribeResponse, error)
 	ReadSegment(ctx context.Context, request *logpb.ReadRequest, options ...grpc.CallOption) (*logpb.ReadResponse, error)
 	RetainSegment(ctx context.Context, request *logpb.RetainRequest, options ...grpc.CallOption) (*logpb.RetainResponse, error)
+	AdmitStart(ctx context.Context, request *logpb.StartRequest, options ...grpc.CallOption) (*logpb.StartResponse, error)
 }
 
 func listServerOptions() []grpc.ServerOption {

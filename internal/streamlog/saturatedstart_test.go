@@ -21,6 +21,7 @@ func TestSaturatedServerLimitsStartsBeforeSavesAreLate(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 2, 1)
 		var isSaturated atomic.Bool
+		c.refuseStarts(c.servers[1])
 		c.servers[0].stop()
 		c.changeOptions = func(options *Options) {
 			options.GetQueueDelay, options.IsSaturated = func() time.Duration { return queueDelay }, isSaturated.Load
@@ -52,17 +53,10 @@ func TestSaturatedServerLimitsStartsBeforeSavesAreLate(t *testing.T) {
 		if acceptedCount > cautiousStartRate {
 			t.Errorf("a saturated server accepts %d of %d simultaneous starts, expected at most %d", acceptedCount, offeredCount, cautiousStartRate)
 		}
-		if actual := server.GetSlowness(); actual != cluster.SlownessRecent {
-			t.Errorf("slowness = %v, expected %v, so that directory nodes prefer other servers", actual, cluster.SlownessRecent)
-		}
-		if !server.RefusesStarts() {
-			t.Error("RefusesStarts = false during the saturation, expected true")
+		if actual := server.GetSlowness(); actual != cluster.SlownessNone {
+			t.Errorf("slowness = %v, expected none, which keeps the first files of an ffmpeg run at one server", actual)
 		}
 		server.publishSegments(t, 1, 2)
-		isSaturated.Store(false)
-		if time.Sleep(minStartRetryDelay + ownership.TickInterval); server.RefusesStarts() {
-			t.Errorf("RefusesStarts = true %v after the saturation, expected false", minStartRetryDelay)
-		}
 	})
 }
 

@@ -149,6 +149,7 @@ type Service struct {
 	// waitingRequestCount has the requests that wait for another owner than this process, and ownerChecks is their budget of calls.
 	waitingRequestCount atomic.Int64
 	ownerChecks         *rate.Limiter
+	delegateCalls       *rate.Limiter
 	// events orders the users of mu.
 	events     *eventQueue
 	overload   overloadState
@@ -169,6 +170,7 @@ func New(options Options) (*Service, error) {
 		routes:        newRouteCache(),
 		events:        newEventQueue(),
 		ownerChecks:   rate.NewLimiter(maxOwnerChecksPerSecond, maxOwnerChecksPerSecond),
+		delegateCalls: rate.NewLimiter(maxDelegateCallsPerSecond, maxDelegateCallsPerSecond),
 		storedSends:   semaphore.NewWeighted(maxStoredSends),
 		diskReads:     semaphore.NewWeighted(maxDiskReads),
 		recordWrites:  semaphore.NewWeighted(maxRecordWrites),
@@ -273,7 +275,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) handleTick(node *ownership.Node, now time.Time) {
 	node.ObserveQueueDelay(now, max(s.options.GetQueueDelay(), s.events.getDelay(classRequest)))
-	s.slowness.Store(uint32(max(node.GetSlowness(now), s.overload.getSlowness())))
+	s.slowness.Store(uint32(node.GetSlowness(now)))
 	if !s.overload.observeTick(now, serverLoad{
 		busyTime: s.events.getBusyTime(), lacksCPU: node.LacksCPU(now), isSaturated: s.options.IsSaturated(),
 		usage: s.options.GetCPUUsage(), streamCount: node.CountStreams(),

@@ -311,7 +311,10 @@ func (r *run) serveMedia(writer *detachableResponse, request *http.Request, body
 		return err
 	}
 	requestID, _ := strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	complete, err := newFile(name, ingest.Upload{Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, RequestID: cmp.Or(requestID, rand.Uint64()|1), Body: body})
+	complete, err := newFile(name, ingest.Upload{
+		Stream: r.stream, Key: r.key, BitrateBps: bitrateBps, Body: body,
+		RequestID: cmp.Or(requestID, rand.Uint64()|1), FollowsOwner: requestID != 0,
+	})
 	if err != nil {
 		return err
 	}

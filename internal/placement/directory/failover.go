@@ -29,8 +29,7 @@ const (
 // listServers returns the servers to try, in an order that is stable for one stream: the owner if
 // it is in this region, the region's other servers with the slow ones last, and those of other regions. Servers with
 // overdue reports come last. The owner of another region is left to a server, which can take over
-// if the owner has failed. If needsEtcd, the servers that hold their leases come first. For a stream without known holders,
-// the servers that refuse starts are the last of the region.
+// if the owner has failed. If needsEtcd, the servers that hold their leases come first.
 func (f *forwarder) listServers(stream string, needsEtcd bool) []cluster.NodeID {
 	var servers []cluster.NodeID
 	rankServers := f.rankServers
@@ -52,20 +51,17 @@ func (f *forwarder) listServers(stream string, needsEtcd bool) []cluster.NodeID 
 func (f *forwarder) rankServers(stream string) iter.Seq[cluster.NodeID] {
 	roster, ownRegion := f.options.Metadata.GetRoster(), f.options.Self.Region
 	return func(yield func(cluster.NodeID) bool) {
-		location := f.findLocation(stream)
-		if location != nil {
+		if location := f.findLocation(stream); location != nil {
 			if owner, _ := roster.GetMember(location.Owner); owner.Region == ownRegion && !yield(owner.ID) {
 				return
 			}
 		}
 		members, slowServers := cluster.RankMembers(stream, roster.ListMembers(cluster.RoleServer, ownRegion)), f.options.Policy.GetSlowServers()
-		members = moveMembersToEnd(members, slowServers.ContainsServer)
-		if location == nil { // A file of HLS ingest waits at a server that refuses its start, so no response shows the refusal.
-			members = moveMembersToEnd(members, f.refusesStarts)
-		}
-		for _, member := range members {
-			if !member.Draining && !yield(member.ID) {
-				return
+		for _, isSlow := range []bool{false, true} {
+			for _, member := range members {
+				if !member.Draining && slowServers.ContainsServer(member.ID) == isSlow && !yield(member.ID) {
+					return
+				}
 			}
 		}
 		for _, region := range roster.ListNearestRegions(ownRegion) {
@@ -74,19 +70,6 @@ func (f *forwarder) rankServers(stream string) iter.Seq[cluster.NodeID] {
 			}
 		}
 	}
-}
-
-// moveMembersToEnd returns a stable partition of members, in which those that satisfy isLast come last.
-func moveMembersToEnd(members []cluster.Member, isLast func(cluster.NodeID) bool) []cluster.Member {
-	first, last := make([]cluster.Member, 0, len(members)), []cluster.Member(nil)
-	for _, member := range members {
-		if isLast(member.ID) {
-			last = append(last, member)
-		} else {
-			first = append(first, member)
-		}
-	}
-	return append(first, last...)
 }
 
 func (f *forwarder) holdsLease(server cluster.NodeID) bool {

@@ -160,7 +160,6 @@ type fakeServer struct {
 	restartReserveCount atomic.Int64
 	isAtConnectionLimit atomic.Bool
 	isCongested         atomic.Bool
-	refusesStarts       atomic.Bool
 	networkDelay        atomic.Int64 // A time.Duration.
 	prefetchCount       atomic.Int64
 	// While refusesUploads is true, each request gets no-capacity and counts in refusedUploadCount.
@@ -335,7 +334,6 @@ func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 		Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
 		AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
 		IsCongested:        server.isCongested.Load,
-		RefusesStarts:      server.refusesStarts.Load,
 		GetNetworkDelay:    func() time.Duration { return time.Duration(server.networkDelay.Load()) },
 	})
 	listener := network.Listen(directory.HTTPProtocol)

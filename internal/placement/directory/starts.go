@@ -52,14 +52,6 @@ func (r *startRefusals) observeResponse(server cluster.NodeID, response *http.Re
 	return &problem
 }
 
-// refusesStarts returns placement.ServerLoad.RefusesStarts of the last report of server.
-func (s *Service) refusesStarts(server cluster.NodeID) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := s.sessions[server]
-	return current != nil && current.load.RefusesStarts
-}
-
 // filterServers removes those of servers that have just refused a start. It returns their refusal if none remains.
 func (r *startRefusals) filterServers(stream string, servers []cluster.NodeID) ([]cluster.NodeID, error) {
 	var latest startRefusal

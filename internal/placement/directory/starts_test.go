@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"bitlark.example/bitlark/internal/cluster"
 )
 
 func TestServerThatRefusesAStartGetsNoFurtherOne(t *testing.T) {
@@ -49,31 +47,6 @@ func TestRefusedStartGoesToAServerWithCPUTime(t *testing.T) {
 		}
 		if actual := upload(); actual == preferredID {
 			t.Errorf("%s has answered the start, expected another server", actual)
-		}
-	})
-}
-
-func TestHLSFileOfANewStreamAvoidsAServerThatRefusesStarts(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		uploadFile := func(stream string) *fakeServer {
-			time.Sleep(3 * time.Second)
-			response := f.sendRequest(http.MethodPut, eastURL+"/ingest/"+stream+"/"+streamKey+"/1/index0.ts", "", "video", http.StatusOK)
-			return f.servers[cluster.NodeID(strings.Fields(response.Body.String())[0])]
-		}
-		for stream, isStart := range map[string]bool{"new": true, "chess": false} {
-			preferred := uploadFile(stream)
-			preferred.refusesStarts.Store(true)
-			if actual := uploadFile(stream); (actual != preferred) != isStart {
-				t.Errorf("%s gets the file of %q while %s refuses starts, expected another server: %t", actual.id, stream, preferred.id, isStart)
-			}
-			for _, refusesStarts := range []bool{true, false} {
-				for _, server := range f.servers {
-					server.refusesStarts.Store(refusesStarts)
-				}
-				if actual := uploadFile(stream); actual != preferred {
-					t.Errorf("%s gets the file of %q while refusesStarts is %t for all servers, expected %s", actual.id, stream, refusesStarts, preferred.id)
-				}
-			}
 		}
 	})
 }

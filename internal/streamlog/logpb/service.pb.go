@@ -333,6 +333,103 @@ func (x *SubmitRequest) GetDiscontinuity() bool {
 	return false
 }
 
+// StartRequest asks whether the server has the CPU time and the link for a new stream.
+type StartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	BitrateBps    int64                  `protobuf:"varint,2,opt,name=bitrate_bps,json=bitrateBps,proto3" json:"bitrate_bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRequest) Reset() {
+	*x = StartRequest{}
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRequest) ProtoMessage() {}
+
+func (x *StartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
+func (*StartRequest) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StartRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *StartRequest) GetBitrateBps() int64 {
+	if x != nil {
+		return x.BitrateBps
+	}
+	return 0
+}
+
+type StartResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsAdmitted    bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartResponse) Reset() {
+	*x = StartResponse{}
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartResponse) ProtoMessage() {}
+
+func (x *StartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartResponse.ProtoReflect.Descriptor instead.
+func (*StartResponse) Descriptor() ([]byte, []int) {
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartResponse) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
 // PartUpload is ownership.PartUpload.
 type PartUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +443,7 @@ type PartUpload struct {
 
 func (x *PartUpload) Reset() {
 	*x = PartUpload{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +455,7 @@ func (x *PartUpload) String() string {
 func (*PartUpload) ProtoMessage() {}
 
 func (x *PartUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[2]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +468,7 @@ func (x *PartUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartUpload.ProtoReflect.Descriptor instead.
 func (*PartUpload) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartUpload) GetIndex() uint32 {
@@ -417,7 +514,7 @@ type RunFile struct {
 
 func (x *RunFile) Reset() {
 	*x = RunFile{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +526,7 @@ func (x *RunFile) String() string {
 func (*RunFile) ProtoMessage() {}
 
 func (x *RunFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[3]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +539,7 @@ func (x *RunFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunFile.ProtoReflect.Descriptor instead.
 func (*RunFile) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunFile) GetKeyHash() uint64 {
@@ -499,7 +596,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +608,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[4]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +621,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetStatus() int32 {
@@ -569,7 +666,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +678,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[5]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +691,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitResponse) GetRoute() *Route {
@@ -656,7 +753,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +765,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[6]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +778,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeRequest) GetStream() string {
@@ -778,7 +875,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +887,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[7]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +900,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeResponse) GetRoute() *Route {
@@ -906,7 +1003,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1015,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[8]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1028,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetStream() string {
@@ -988,7 +1085,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1097,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[9]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1110,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetRoute() *Route {
@@ -1075,7 +1172,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1184,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[10]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1197,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetAgeNanos() int64 {
@@ -1130,7 +1227,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1239,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[11]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1252,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainRequest) GetStream() string {
@@ -1191,7 +1288,7 @@ type RetainResponse struct {
 
 func (x *RetainResponse) Reset() {
 	*x = RetainResponse{}
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1300,7 @@ func (x *RetainResponse) String() string {
 func (*RetainResponse) ProtoMessage() {}
 
 func (x *RetainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[12]
+	mi := &file_internal_streamlog_logpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1313,7 @@ func (x *RetainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainResponse.ProtoReflect.Descriptor instead.
 func (*RetainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_streamlog_logpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainResponse) GetIsAccepting() bool {
@@ -1266,7 +1363,14 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"renditions\x18\x18 \x01(\tR\n" +
 	"renditions\x12\x1c\n" +
 	"\trendition\x18\x19 \x01(\tR\trendition\x12$\n" +
-	"\rdiscontinuity\x18\x1a \x01(\bR\rdiscontinuity\"\x88\x01\n" +
+	"\rdiscontinuity\x18\x1a \x01(\bR\rdiscontinuity\"G\n" +
+	"\fStartRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1f\n" +
+	"\vbitrate_bps\x18\x02 \x01(\x03R\n" +
+	"bitrateBps\"0\n" +
+	"\rStartResponse\x12\x1f\n" +
+	"\vis_admitted\x18\x01 \x01(\bR\n" +
+	"isAdmitted\"\x88\x01\n" +
 	"\n" +
 	"PartUpload\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12%\n" +
@@ -1353,12 +1457,14 @@ const file_internal_streamlog_logpb_service_proto_rawDesc = "" +
 	"\x13READ_STATUS_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12READ_STATUS_STORED\x10\x01\x12\x17\n" +
 	"\x13READ_STATUS_EXPIRED\x10\x02\x12\x1a\n" +
-	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\xc6\x02\n" +
+	"\x16READ_STATUS_ABOVE_TAIL\x10\x032\x91\x03\n" +
 	"\x06Holder\x12M\n" +
 	"\fSubmitUpload\x12\x1d.bitlark.ingest.SubmitRequest\x1a\x1e.bitlark.ingest.SubmitResponse\x12S\n" +
 	"\x0eDescribeStream\x12\x1f.bitlark.ingest.DescribeRequest\x1a .bitlark.ingest.DescribeResponse\x12H\n" +
 	"\vReadSegment\x12\x1b.bitlark.ingest.ReadRequest\x1a\x1c.bitlark.ingest.ReadResponse\x12N\n" +
-	"\rRetainSegment\x12\x1d.bitlark.ingest.RetainRequest\x1a\x1e.bitlark.ingest.RetainResponseB2Z0bitlark.example/bitlark/internal/streamlog/logpbb\x06proto3"
+	"\rRetainSegment\x12\x1d.bitlark.ingest.RetainRequest\x1a\x1e.bitlark.ingest.RetainResponse\x12I\n" +
+	"\n" +
+	"AdmitStart\x12\x1c.bitlark.ingest.StartRequest\x1a\x1d.bitlark.ingest.StartResponseB2Z0bitlark.example/bitlark/internal/streamlog/logpbb\x06proto3"
 
 var (
 	file_internal_streamlog_logpb_service_proto_rawDescOnce sync.Once
@@ -1373,51 +1479,55 @@ func file_internal_streamlog_logpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_streamlog_logpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_streamlog_logpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_streamlog_logpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_streamlog_logpb_service_proto_goTypes = []any{
 	(ReadStatus)(0),          // 0: bitlark.ingest.ReadStatus
 	(*Route)(nil),            // 1: bitlark.ingest.Route
 	(*SubmitRequest)(nil),    // 2: bitlark.ingest.SubmitRequest
-	(*PartUpload)(nil),       // 3: bitlark.ingest.PartUpload
-	(*RunFile)(nil),          // 4: bitlark.ingest.RunFile
-	(*Problem)(nil),          // 5: bitlark.ingest.Problem
-	(*SubmitResponse)(nil),   // 6: bitlark.ingest.SubmitResponse
-	(*DescribeRequest)(nil),  // 7: bitlark.ingest.DescribeRequest
-	(*DescribeResponse)(nil), // 8: bitlark.ingest.DescribeResponse
-	(*ReadRequest)(nil),      // 9: bitlark.ingest.ReadRequest
-	(*ReadResponse)(nil),     // 10: bitlark.ingest.ReadResponse
-	(*Lease)(nil),            // 11: bitlark.ingest.Lease
-	(*RetainRequest)(nil),    // 12: bitlark.ingest.RetainRequest
-	(*RetainResponse)(nil),   // 13: bitlark.ingest.RetainResponse
-	nil,                      // 14: bitlark.ingest.DescribeResponse.DiskFaultsEntry
-	(*Segment)(nil),          // 15: bitlark.ingest.Segment
-	(*accesspb.Policy)(nil),  // 16: bitlark.access.Policy
+	(*StartRequest)(nil),     // 3: bitlark.ingest.StartRequest
+	(*StartResponse)(nil),    // 4: bitlark.ingest.StartResponse
+	(*PartUpload)(nil),       // 5: bitlark.ingest.PartUpload
+	(*RunFile)(nil),          // 6: bitlark.ingest.RunFile
+	(*Problem)(nil),          // 7: bitlark.ingest.Problem
+	(*SubmitResponse)(nil),   // 8: bitlark.ingest.SubmitResponse
+	(*DescribeRequest)(nil),  // 9: bitlark.ingest.DescribeRequest
+	(*DescribeResponse)(nil), // 10: bitlark.ingest.DescribeResponse
+	(*ReadRequest)(nil),      // 11: bitlark.ingest.ReadRequest
+	(*ReadResponse)(nil),     // 12: bitlark.ingest.ReadResponse
+	(*Lease)(nil),            // 13: bitlark.ingest.Lease
+	(*RetainRequest)(nil),    // 14: bitlark.ingest.RetainRequest
+	(*RetainResponse)(nil),   // 15: bitlark.ingest.RetainResponse
+	nil,                      // 16: bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	(*Segment)(nil),          // 17: bitlark.ingest.Segment
+	(*accesspb.Policy)(nil),  // 18: bitlark.access.Policy
 }
 var file_internal_streamlog_logpb_service_proto_depIdxs = []int32{
-	4,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
-	3,  // 1: bitlark.ingest.SubmitRequest.part:type_name -> bitlark.ingest.PartUpload
+	6,  // 0: bitlark.ingest.SubmitRequest.run:type_name -> bitlark.ingest.RunFile
+	5,  // 1: bitlark.ingest.SubmitRequest.part:type_name -> bitlark.ingest.PartUpload
 	1,  // 2: bitlark.ingest.SubmitResponse.route:type_name -> bitlark.ingest.Route
-	5,  // 3: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
+	7,  // 3: bitlark.ingest.SubmitResponse.problem:type_name -> bitlark.ingest.Problem
 	1,  // 4: bitlark.ingest.DescribeResponse.route:type_name -> bitlark.ingest.Route
-	15, // 5: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
-	14, // 6: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
+	17, // 5: bitlark.ingest.DescribeResponse.segments:type_name -> bitlark.ingest.Segment
+	16, // 6: bitlark.ingest.DescribeResponse.disk_faults:type_name -> bitlark.ingest.DescribeResponse.DiskFaultsEntry
 	1,  // 7: bitlark.ingest.ReadResponse.route:type_name -> bitlark.ingest.Route
 	0,  // 8: bitlark.ingest.ReadResponse.status:type_name -> bitlark.ingest.ReadStatus
-	15, // 9: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
-	15, // 10: bitlark.ingest.ReadResponse.earlier_entries:type_name -> bitlark.ingest.Segment
-	11, // 11: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
-	16, // 12: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
-	15, // 13: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
+	17, // 9: bitlark.ingest.ReadResponse.segment:type_name -> bitlark.ingest.Segment
+	17, // 10: bitlark.ingest.ReadResponse.earlier_entries:type_name -> bitlark.ingest.Segment
+	13, // 11: bitlark.ingest.ReadResponse.lease:type_name -> bitlark.ingest.Lease
+	18, // 12: bitlark.ingest.Lease.policy:type_name -> bitlark.access.Policy
+	17, // 13: bitlark.ingest.RetainRequest.segment:type_name -> bitlark.ingest.Segment
 	2,  // 14: bitlark.ingest.Holder.SubmitUpload:input_type -> bitlark.ingest.SubmitRequest
-	7,  // 15: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
-	9,  // 16: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
-	12, // 17: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
-	6,  // 18: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
-	8,  // 19: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
-	10, // 20: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
-	13, // 21: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
+	9,  // 15: bitlark.ingest.Holder.DescribeStream:input_type -> bitlark.ingest.DescribeRequest
+	11, // 16: bitlark.ingest.Holder.ReadSegment:input_type -> bitlark.ingest.ReadRequest
+	14, // 17: bitlark.ingest.Holder.RetainSegment:input_type -> bitlark.ingest.RetainRequest
+	3,  // 18: bitlark.ingest.Holder.AdmitStart:input_type -> bitlark.ingest.StartRequest
+	8,  // 19: bitlark.ingest.Holder.SubmitUpload:output_type -> bitlark.ingest.SubmitResponse
+	10, // 20: bitlark.ingest.Holder.DescribeStream:output_type -> bitlark.ingest.DescribeResponse
+	12, // 21: bitlark.ingest.Holder.ReadSegment:output_type -> bitlark.ingest.ReadResponse
+	15, // 22: bitlark.ingest.Holder.RetainSegment:output_type -> bitlark.ingest.RetainResponse
+	4,  // 23: bitlark.ingest.Holder.AdmitStart:output_type -> bitlark.ingest.StartResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1429,14 +1539,14 @@ func file_internal_streamlog_logpb_service_proto_init() {
 		return
 	}
 	file_internal_streamlog_logpb_messages_proto_init()
-	file_internal_streamlog_logpb_service_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_streamlog_logpb_service_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_streamlog_logpb_service_proto_rawDesc), len(file_internal_streamlog_logpb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

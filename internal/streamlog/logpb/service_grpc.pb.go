@@ -23,6 +23,7 @@ const (
 	Holder_DescribeStream_FullMethodName = "/bitlark.ingest.Holder/DescribeStream"
 	Holder_ReadSegment_FullMethodName    = "/bitlark.ingest.Holder/ReadSegment"
 	Holder_RetainSegment_FullMethodName  = "/bitlark.ingest.Holder/RetainSegment"
+	Holder_AdmitStart_FullMethodName     = "/bitlark.ingest.Holder/AdmitStart"
 )
 
 // HolderClient is the client API for Holder service.
@@ -35,6 +36,7 @@ type HolderClient interface {
 	DescribeStream(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 	ReadSegment(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	RetainSegment(ctx context.Context, in *RetainRequest, opts ...grpc.CallOption) (*RetainResponse, error)
+	AdmitStart(ctx context.Context, in *StartRequest, opts ...grpc.CallOption) (*StartResponse, error)
 }
 
 type holderClient struct {
@@ -85,6 +87,16 @@ func (c *holderClient) RetainSegment(ctx context.Context, in *RetainRequest, opt
 	return out, nil
 }
 
+func (c *holderClient) AdmitStart(ctx context.Context, in *StartRequest, opts ...grpc.CallOption) (*StartResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StartResponse)
+	err := c.cc.Invoke(ctx, Holder_AdmitStart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // HolderServer is the server API for Holder service.
 // All implementations must embed UnimplementedHolderServer
 // for forward compatibility.
@@ -95,6 +107,7 @@ type HolderServer interface {
 	DescribeStream(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	ReadSegment(context.Context, *ReadRequest) (*ReadResponse, error)
 	RetainSegment(context.Context, *RetainRequest) (*RetainResponse, error)
+	AdmitStart(context.Context, *StartRequest) (*StartResponse, error)
 	mustEmbedUnimplementedHolderServer()
 }
 
@@ -116,6 +129,9 @@ func (UnimplementedHolderServer) ReadSegment(context.Context, *ReadRequest) (*Re
 }
 func (UnimplementedHolderServer) RetainSegment(context.Context, *RetainRequest) (*RetainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetainSegment not implemented")
+}
+func (UnimplementedHolderServer) AdmitStart(context.Context, *StartRequest) (*StartResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdmitStart not implemented")
 }
 func (UnimplementedHolderServer) mustEmbedUnimplementedHolderServer() {}
 func (UnimplementedHolderServer) testEmbeddedByValue()                {}
@@ -210,6 +226,24 @@ func _Holder_RetainSegment_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Holder_AdmitStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HolderServer).AdmitStart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Holder_AdmitStart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HolderServer).AdmitStart(ctx, req.(*StartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Holder_ServiceDesc is the grpc.ServiceDesc for Holder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -232,6 +266,10 @@ var Holder_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetainSegment",
 			Handler:    _Holder_RetainSegment_Handler,
+		},
+		{
+			MethodName: "AdmitStart",
+			Handler:    _Holder_AdmitStart_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

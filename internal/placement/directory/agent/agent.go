@@ -63,8 +63,6 @@ type Options struct {
 	IsCongested func() bool
 	// GetSlowness, unless nil, returns that of the process.
 	GetSlowness func() cluster.Slowness
-	// RefusesStarts, unless nil, is the source of placement.ServerLoad.RefusesStarts.
-	RefusesStarts func() bool
 	// GetNetworkDelay, unless nil, returns the time for which the messages of most peers wait in the network.
 	GetNetworkDelay func() time.Duration
 	Logger          *slog.Logger

@@ -109,7 +109,6 @@ func (r *reporter) sampleServer(ctx context.Context) {
 func (r *reporter) getLoad() placement.ServerLoad {
 	load := r.delivery.GetLoad()
 	load.IsCongested = r.options.IsCongested != nil && r.options.IsCongested()
-	load.RefusesStarts = r.options.RefusesStarts != nil && r.options.RefusesStarts()
 	if r.options.GetSlowness != nil {
 		load.Slowness = r.options.GetSlowness()
 	}

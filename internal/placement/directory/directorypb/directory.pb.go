@@ -109,7 +109,6 @@ type ServerLoad struct {
 	Draining           bool                   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	AcceptsConnections bool                   `protobuf:"varint,9,opt,name=accepts_connections,json=acceptsConnections,proto3" json:"accepts_connections,omitempty"`
 	Congested          bool                   `protobuf:"varint,10,opt,name=congested,proto3" json:"congested,omitempty"`
-	RefusesStarts      bool                   `protobuf:"varint,11,opt,name=refuses_starts,json=refusesStarts,proto3" json:"refuses_starts,omitempty"`
 	Slowness           uint32                 `protobuf:"varint,30,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -211,13 +210,6 @@ func (x *ServerLoad) GetAcceptsConnections() bool {
 func (x *ServerLoad) GetCongested() bool {
 	if x != nil {
 		return x.Congested
-	}
-	return false
-}
-
-func (x *ServerLoad) GetRefusesStarts() bool {
-	if x != nil {
-		return x.RefusesStarts
 	}
 	return false
 }
@@ -1600,7 +1592,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x04load\x18\x02 \x01(\v2\x1d.bitlark.directory.ServerLoadR\x04load\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12<\n" +
 	"\breplicas\x18\x04 \x03(\v2 .bitlark.directory.ReplicaReportR\breplicas\x12'\n" +
-	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\xc0\x03\n" +
+	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\x99\x03\n" +
 	"\n" +
 	"ServerLoad\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1614,8 +1606,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\bdraining\x18\b \x01(\bR\bdraining\x12/\n" +
 	"\x13accepts_connections\x18\t \x01(\bR\x12acceptsConnections\x12\x1c\n" +
 	"\tcongested\x18\n" +
-	" \x01(\bR\tcongested\x12%\n" +
-	"\x0erefuses_starts\x18\v \x01(\bR\rrefusesStarts\x12\x1a\n" +
+	" \x01(\bR\tcongested\x12\x1a\n" +
 	"\bslowness\x18\x1e \x01(\rR\bslowness\"\xfd\x02\n" +
 	"\rReplicaReport\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +

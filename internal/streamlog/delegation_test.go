@@ -1,0 +1,111 @@
+package streamlog
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/host/cpu"
+	"bitlark.example/bitlark/internal/ingest"
+)
+
+// refuseStarts restarts server with a link that has no room for a start.
+func (c *testCluster) refuseStarts(server *testServer) *testServer {
+	defer func() { c.changeOptions = nil }()
+	return c.restartWithOptions(server, func(options *Options) {
+		options.HasRoomForSaves = func(context.Context, int64) bool { return false }
+	})
+}
+
+// overloadServer restarts server, and gives it enough streams and CPU use to refuse starts.
+func (c *testCluster) overloadServer(server *testServer, hasRoomForSaves func(context.Context, int64) bool) *testServer {
+	var usedCores atomic.Int64
+	server = c.restartWithOptions(server, func(options *Options) {
+		options.GetCPUUsage = func() cpu.Usage { return cpu.Usage{UsedCores: float64(usedCores.Load()), MaxCores: 1} }
+		options.HasRoomForSaves = func(ctx context.Context, saveBps int64) bool {
+			return usedCores.Load() == 0 || hasRoomForSaves == nil || hasRoomForSaves(ctx, saveBps)
+		}
+	})
+	c.changeOptions = nil
+	for index := range minOverloadStreamCount {
+		if _, err := server.OpenBroadcast(c.t.Context(), fmt.Sprintf("running-%d-%d", server.index, index), testKey, "a"); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	usedCores.Store(1)
+	time.Sleep(utilizationPeriod)
+	return server
+}
+
+func TestServerWithoutCPUTimeDelegatesAStart(t *testing.T) {
+	for name, layout := range map[string][2]int{"own region": {1, 3}, "another region": {3, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, layout[0], layout[1])
+				c.refuseStarts(c.servers[1])
+				entry := c.overloadServer(c.servers[0], nil)
+				entry.publishSegments(t, 0, 2)
+				if owner, _ := c.getHolders(); owner.index != 2 {
+					t.Errorf("the owner is server %d, expected server 2, the only one with room", owner.index)
+				}
+			})
+		})
+	}
+}
+
+func TestServerWithAFullLinkDelegatesAStartFromADirectoryNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		c.refuseStarts(c.servers[1])
+		request := newUpload("a", 0, makeBody("a", 0))
+		request.Header.Set(api.HeaderRequestID, "7")
+		if response := c.refuseStarts(c.servers[0]).serveRequest(request); response.Code != http.StatusCreated {
+			t.Fatalf("start = %d %s, expected 201", response.Code, response.Body)
+		}
+		if owner, _ := c.getHolders(); owner.index != 2 {
+			t.Errorf("the owner is server %d, expected server 2, the only one with room", owner.index)
+		}
+	})
+}
+
+func TestStartIsRefusedIfItCannotBeDelegated(t *testing.T) {
+	for _, cause := range []string{"full link", "full servers", "local start"} {
+		t.Run(cause, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2)
+				if cause == "full servers" {
+					c.overloadServer(c.servers[1], nil)
+				}
+				entry := c.overloadServer(c.servers[0], func(context.Context, int64) bool { return cause != "full link" })
+				_, err := entry.UploadSegment(t.Context(), ingest.Upload{
+					Stream: testStream, Key: testKey, BroadcastID: "a", Body: []byte("body"),
+					FollowsOwner: cause != "full link", RequiresLocalStart: cause == "local start",
+				})
+				if problem, _ := err.(*api.Problem); problem == nil || problem.Type != api.ProblemNoCapacity { //nolint:errorlint // As documented.
+					t.Errorf("start = %v, expected no-capacity", err)
+				}
+			})
+		})
+	}
+}
+
+func TestRefusedStartsShareABudgetOfDelegateCalls(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		var callCount atomic.Int64
+		c.restartWithOptions(c.servers[1], func(options *Options) {
+			options.HasRoomForSaves = func(context.Context, int64) bool { callCount.Add(1); return false }
+		})
+		entry, startedAt := c.overloadServer(c.servers[0], nil), time.Now()
+		for range 4 * maxDelegateCallsPerSecond {
+			expectProblem(t, entry.serveRequest(newUpload("a", 0, makeBody("a", 0))), http.StatusServiceUnavailable, api.ProblemNoCapacity)
+		}
+		if actual, limit := callCount.Load(), int64((1+time.Since(startedAt).Seconds())*maxDelegateCallsPerSecond); actual == 0 || actual > limit {
+			t.Errorf("the other server has got %d calls, expected 1 to %d", actual, limit)
+		}
+	})
+}

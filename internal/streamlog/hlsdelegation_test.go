@@ -1,0 +1,36 @@
+package streamlog_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The second variant's first file arrives after that of the first could have been saved. No playlist tells another server of it.
+func TestRunAtAServerThatRefusesStartsKeepsAllFiles(t *testing.T) {
+	const fileCount, variantDelay = 6, 1500 * time.Millisecond
+	bodies, nullPacket := generateBodies(fileCount), "\x47\x1f\xff\x10"+strings.Repeat("\xff", 184)
+	for _, entry := range []string{"directory node", "server"} {
+		t.Run(entry, func(t *testing.T) {
+			runWithHLSCluster(t, func(c *hlsCluster) {
+				selectServer := c.OverloadServer(0)
+				if c.isForwarded = entry == "directory node"; !c.isForwarded {
+					selectServer = func() int { return 0 }
+				}
+				for index, body := range bodies {
+					for variant, delay := range []time.Duration{variantDelay, 2*time.Second - variantDelay} {
+						c.pending.Go(func() {
+							c.putFile(selectServer(), fmt.Sprintf("1/v%d_%d.ts", variant, index), body+strings.Repeat(nullPacket, variant))
+						})
+						time.Sleep(delay)
+					}
+				}
+				c.waitForFiles()
+				if actual := strings.Count(c.responses.String(), ".ts 201"); actual != 2*fileCount {
+					c.t.Errorf("%d files are saved, expected %d:\n%s", actual, 2*fileCount, &c.responses)
+				}
+			})
+		})
+	}
+}
