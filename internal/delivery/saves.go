@@ -9,9 +9,6 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
-// maxSaveLookupCount bounds the lookups of one call of HasRoomForSaves.
-const maxSaveLookupCount = 32
-
 // HasRoomForSaves reports whether the link can carry saveBps more without dropping a viewer: beside the viewers, or because
 // other servers have room for those that would have to move.
 func (s *Service) HasRoomForSaves(ctx context.Context, saveBps int64) bool {
@@ -21,18 +18,15 @@ func (s *Service) HasRoomForSaves(ctx context.Context, saveBps int64) bool {
 	s.GetLoad() // It updates the rate of copies.
 	var excessBps int64
 	s.slots.updateBudget(func(budget *admission.Budget) { excessBps = budget.ComputeSaveExcessBps(saveBps) })
-	ctx, cancel := context.WithTimeout(ctx, timeouts.HoldTime)
-	defer cancel()
-	for _, key := range s.slots.selectMovedViewers(excessBps) {
-		// ViewerMoving would find only the region's existing replicas, and ViewerDisplaced would count on the reserve for failures.
-		request := placement.RouteRequest{
-			Stream: string(key), Region: s.options.Self.Region, Kind: placement.ViewerNew, ExcludedServer: s.options.Self.ID,
-		}
-		if target, _, _ := s.routeViewer(ctx, request, timeouts.PathAllowance); target.Role != cluster.RoleServer {
-			return false
-		}
+	key, movedBps := s.slots.selectMovedViewers(excessBps)
+	if movedBps == 0 {
+		return true
 	}
-	return true
+	// ViewerDisplaced would count on the reserve for failures.
+	target, _, _ := s.routeViewer(ctx, placement.RouteRequest{
+		Stream: string(key), Region: s.options.Self.Region, Kind: placement.ViewerNew, ExcludedServer: s.options.Self.ID, QueriedBps: movedBps,
+	}, timeouts.HoldTime)
+	return target.Role == cluster.RoleServer
 }
 
 func (t *slotTable) countAudiences() int {
@@ -41,18 +35,22 @@ func (t *slotTable) countAudiences() int {
 	return len(t.audiences)
 }
 
-// selectMovedViewers returns the replica keys of viewers that together reserve excessBps, at most maxSaveLookupCount.
-func (t *slotTable) selectMovedViewers(excessBps int64) (keys []cluster.ReplicaKey) {
+// selectMovedViewers returns the rate of viewers that together reserve excessBps, and the replica key of the one with the highest bitrate.
+func (t *slotTable) selectMovedViewers(excessBps int64) (largestKey cluster.ReplicaKey, movedBps int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var largestBps int64
 	for key, watching := range t.audiences {
 		for selected := range watching.slots {
-			if excessBps <= 0 || len(keys) == maxSaveLookupCount {
-				return keys
+			if movedBps >= excessBps {
+				return largestKey, movedBps
 			}
-			selected.applyUpdate(func(selected *slot) { excessBps -= selected.bitrateBps })
-			keys = append(keys, key)
+			selected.applyUpdate(func(selected *slot) {
+				if movedBps += selected.bitrateBps; selected.bitrateBps > largestBps {
+					largestKey, largestBps = key, selected.bitrateBps
+				}
+			})
 		}
 	}
-	return keys
+	return largestKey, movedBps
 }

@@ -25,13 +25,8 @@ func TestSavesFitOnlyIfNoViewerIsDropped(t *testing.T) {
 		f.setRouteTarget("b")
 		expectRoom(5, true)
 		routes := f.takeRoutes()
-		if len(routes) != 2 {
-			t.Errorf("lookups = %+v, expected one for each of the 2 viewers that would move", routes)
-		}
-		for _, route := range routes {
-			if route.Kind != placement.ViewerNew {
-				t.Errorf("lookup kind = %v, expected %v, which finds any server with room outside the reserve", route.Kind, placement.ViewerNew)
-			}
+		if len(routes) != 1 || routes[0].QueriedBps != 2*testBitrateBps || routes[0].Kind != placement.ViewerNew {
+			t.Errorf("lookups = %+v, expected one query for the 2 viewers that would move, as new viewers, which get no reserve", routes)
 		}
 	})
 }

@@ -100,6 +100,8 @@ type RouteRequest struct {
 	AcceptsEnded bool
 	// IsReturning is true if a ViewerMoving is served outside Region, and moves only to a server of Region.
 	IsReturning bool
+	// QueriedBps, unless 0, makes a ViewerNew a query without effects. It has a target if viewers of that total rate would fit.
+	QueriedBps int64
 }
 
 // ErrStreamOffline indicates that a directory node has confirmed that no server could serve the viewer of a RouteRequest.

@@ -68,6 +68,9 @@ func DrawRetryAfter(random *rand.Rand, kind ViewerKind) time.Duration {
 }
 
 func (l *lookup) chooseTarget() Decision {
+	if l.QueriedBps > 0 {
+		return Decision{Target: l.findRoom()}
+	}
 	if l.IsRefused {
 		lacksCapacity := l.Kind == ViewerDisplaced && l.hasCurrentReports() && l.isMostlyFull()
 		return Decision{LacksCapacity: lacksCapacity, HasRoomInRegion: lacksCapacity && l.hasRoomInViewerRegion()}

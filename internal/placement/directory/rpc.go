@@ -96,6 +96,7 @@ func (r *rpcServer) answerRouteRequest(now time.Time, request *directorypb.Route
 		IsPlayer:       request.Player,
 		IsRefused:      request.Refused,
 		IsReturning:    request.Returning,
+		QueriedBps:     request.QueriedBps,
 	}
 	if location != nil {
 		route.Stream = location.Stream

@@ -51,6 +51,7 @@ func (a *Agent) RouteViewer(ctx context.Context, request placement.RouteRequest)
 		CanMove:        request.CanMove,
 		Player:         request.IsPlayer,
 		Returning:      request.IsReturning,
+		QueriedBps:     request.QueriedBps,
 	}}
 	select {
 	case a.routeCalls <- call: // This does not lock the channel of ctx.

@@ -730,6 +730,7 @@ type RouteRequest struct {
 	Returning     bool            `protobuf:"varint,9,opt,name=returning,proto3" json:"returning,omitempty"`
 	CanMove       bool            `protobuf:"varint,10,opt,name=can_move,json=canMove,proto3" json:"can_move,omitempty"`
 	Player        bool            `protobuf:"varint,11,opt,name=player,proto3" json:"player,omitempty"`
+	QueriedBps    int64           `protobuf:"varint,12,opt,name=queried_bps,json=queriedBps,proto3" json:"queried_bps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +840,13 @@ func (x *RouteRequest) GetPlayer() bool {
 		return x.Player
 	}
 	return false
+}
+
+func (x *RouteRequest) GetQueriedBps() int64 {
+	if x != nil {
+		return x.QueriedBps
+	}
+	return 0
 }
 
 type RouteResponse struct {
@@ -1658,7 +1666,7 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\x0eLocateResponse\x12=\n" +
 	"\blocation\x18\x01 \x01(\v2!.bitlark.directory.StreamLocationR\blocation\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12#\n" +
-	"\rend_confirmed\x18\x03 \x01(\bR\fendConfirmed\"\xdd\x02\n" +
+	"\rend_confirmed\x18\x03 \x01(\bR\fendConfirmed\"\xfe\x02\n" +
 	"\fRouteRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1671,7 +1679,9 @@ const file_internal_placement_directory_directorypb_directory_proto_rawDesc = ""
 	"\treturning\x18\t \x01(\bR\treturning\x12\x19\n" +
 	"\bcan_move\x18\n" +
 	" \x01(\bR\acanMove\x12\x16\n" +
-	"\x06player\x18\v \x01(\bR\x06player\"\xf9\x02\n" +
+	"\x06player\x18\v \x01(\bR\x06player\x12\x1f\n" +
+	"\vqueried_bps\x18\f \x01(\x03R\n" +
+	"queriedBps\"\xf9\x02\n" +
 	"\rRouteResponse\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12+\n" +
 	"\x11retry_nanoseconds\x18\x02 \x01(\x03R\x10retryNanoseconds\x126\n" +
