@@ -86,7 +86,7 @@ func (u *linkUsage) recordSavedUpload(request *logpb.SubmitRequest, maxBps int64
 	}
 	duration := time.Duration(request.DurationNanos)
 	u.forwardedRates[cluster.FormatReplicaKey(request.Stream, request.Rendition)] = forwardedRate{
-		min(int64(8*float64(len(request.Body))/duration.Seconds()), maxBps), time.Now().Add(duration + timeouts.SegmentDuration),
+		measureBitrate(request, maxBps), time.Now().Add(duration + timeouts.SegmentDuration),
 	}
 }
 
@@ -117,6 +117,19 @@ func (u *linkUsage) hasPriority(sender uploader) bool {
 func (s *Service) getDeclaredBitrate(request *logpb.SubmitRequest) int64 {
 	renditions, _ := segment.ParseRenditions(request.Renditions) // newUploadRequest has formatted them.
 	return cmp.Or(renditions.SumBitrates(), request.BitrateBps, s.options.MaxBitrateBps)
+}
+
+// estimateStartBitrate returns the rate of the saves of a broadcast that starts with request.
+// Without a declaration that is the rate of the body, because the default can be many times higher.
+func (s *Service) estimateStartBitrate(request *logpb.SubmitRequest) int64 {
+	if request.BitrateBps == 0 && len(request.Body) > 0 {
+		return measureBitrate(request, s.options.MaxBitrateBps)
+	}
+	return s.getDeclaredBitrate(request)
+}
+
+func measureBitrate(request *logpb.SubmitRequest, maxBps int64) int64 {
+	return min(int64(8*float64(len(request.Body))/time.Duration(request.DurationNanos).Seconds()), maxBps)
 }
 
 // checkLink returns the refusal of a start whose saves would drop viewers, or nil. The start counts until endStart.

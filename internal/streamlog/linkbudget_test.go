@@ -89,10 +89,12 @@ func TestOnlyAStartIsRefusedForTheLink(t *testing.T) {
 		server := c.restartWithOptions(c.servers[2], func(options *Options) {
 			options.HasRoomForSaves = func(_ context.Context, saveBps int64) bool { requestedBps.Store(saveBps); return false }
 		})
-		for range 2 {
-			expectProblem(t, server.serveRequest(newUpload("a", 0, makeBody("a", 0))), http.StatusServiceUnavailable, api.ProblemNoCapacity)
-			if actual := requestedBps.Load(); actual != testBitrateBps {
-				t.Errorf("saveBps = %d, expected %d", actual, testBitrateBps)
+		for declaration, expectedBps := range map[string]int64{"3000": 3000, "4000": 4000, "": 1000} {
+			request := newUpload("a", 0, make([]byte, 250))
+			request.Header.Set(api.HeaderBitrate, declaration)
+			expectProblem(t, server.serveRequest(request), http.StatusServiceUnavailable, api.ProblemNoCapacity)
+			if actual := requestedBps.Load(); actual != expectedBps {
+				t.Errorf("saveBps = %d with the declaration %q, expected %d", actual, declaration, expectedBps)
 			}
 		}
 		c.servers[0].publishSegments(t, 0, 0)

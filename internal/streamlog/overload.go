@@ -115,7 +115,7 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 func (s *Service) admitStart(
 	ctx context.Context, request *logpb.SubmitRequest, mode delegationMode,
 ) (delegate string, endStart func(), err error) {
-	stream, bitrateBps := request.Stream, s.getDeclaredBitrate(request)
+	stream, bitrateBps := request.Stream, s.estimateStartBitrate(request)
 	endStart, refusal := func() {}, s.overload.checkStart(stream)
 	lacksCPU := refusal != nil
 	if !lacksCPU {
