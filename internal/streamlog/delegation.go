@@ -13,7 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
 
-// A server without CPU time or link capacity for a start delegates it: it forwards the request to a server that admits it, which becomes the owner.
+// A server without CPU time or link capacity for a start forwards it to a delegate: a server that admits it, and becomes the owner.
 // So no client or directory node has to know which servers refuse starts (journal/bug-first-files-split-between-servers.md).
 
 const (
@@ -46,11 +46,12 @@ func selectDelegationMode(upload ingest.Upload) delegationMode {
 
 // AdmitStart applies the limits of this server to a start that another server would forward.
 func (h localHolder) AdmitStart(ctx context.Context, request *logpb.StartRequest, _ ...grpc.CallOption) (*logpb.StartResponse, error) {
-	if h.service.overload.checkStart(request.Stream) != nil {
-		return &logpb.StartResponse{}, nil
+	refusal := h.service.overload.checkStart(request.Stream)
+	if refusal == nil {
+		var endStart func()
+		endStart, refusal = h.service.checkLink(ctx, request.Stream, request.BitrateBps)
+		time.AfterFunc(delegateTimeout, endStart) // The start counts while its request is on the way.
 	}
-	endStart, refusal := h.service.checkLink(ctx, request.Stream, request.BitrateBps)
-	time.AfterFunc(delegateTimeout, endStart) // The start counts while its request is on the way.
 	return &logpb.StartResponse{IsAdmitted: refusal == nil}, nil
 }
 

@@ -153,7 +153,8 @@ func (s *Service) hasHolders(ctx context.Context, stream string) (bool, error) {
 		if s.locateRoute(ctx, stream).GetOwner() != "" {
 			return true, nil
 		}
-		return false, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable, "the holders of stream %q are unknown: %v", stream, err)
+		return false, api.NewProblem(http.StatusServiceUnavailable, api.ProblemUnavailable,
+			"the holders of stream %q are unknown: %v", stream, err)
 	}
 	return s.routes.mergeRoute(stream, logpb.EncodeRoute(record)).GetOwner() != "", nil
 }

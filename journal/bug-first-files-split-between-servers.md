@@ -1,0 +1,43 @@
+# An ffmpeg run's first files reached different servers while starts were refused
+
+**Found by** an independent, model-run test of 9f8ad915, on real processes.
+
+## How it showed
+
+Three full servers refused large starts in turn, while 15 small ffmpeg runs with a video and an audio-only variant started through a directory node.
+With `vod` and a GOP of 2.5 s, 4 or 5 runs got 400 for the rest of their files. Without `vod` and with a GOP of 3 s, 9 runs lacked one or two of 11 files in the audio rendition.
+
+## Cause
+
+9f8ad915 made each server report `RefusesStarts`, and a directory node sorted the servers by that flag for each request of a stream without holders. The flag changed between the variants' first files.
+Without playlists, only a server that has both files sees two variants, so the first one became the run's only variant.
+
+The missing audio files have the same cause. They had got 201, and by their numbers were saved in a broadcast without renditions, which preceded that of both.
+The split did not show in the control, nor with a GOP of 2.5 s. With a GOP of 3.5 s every run has such a first broadcast, also in the control: that is the documented cost of a variant that is over 1 s late.
+
+## Fix
+
+The flag is removed, and so is the slowness that a server reported while it limited starts, which changed the same order and also turned viewers away. A directory node now learns of refusals only from responses.
+Instead, a server that refuses a start asks up to three random servers, nearest regions first, and forwards the request to one that admits it. That server becomes the owner.
+
+| Rule | Reason |
+|---|---|
+| The question has no body, and a server asks at most 50 times a second | A refusal must stay cheap if all servers are full |
+| A direct upload is delegated only if the server's own link has room | Its publisher may stay, and forwarding costs the link as much as saving. A directory node sends later uploads to the owner |
+| An unlisted file from a directory node is delegated only once the run's first files are complete | Once the stream has an owner, the other variants' first files would go there. In virtual time, 6 of 12 files were lost without this rule |
+
+| Real processes, one run each | becdeae6 | After |
+|---|---|---|
+| Runs with `vod` that are refused | 5 of 15 | 0 |
+| Runs without `vod` that lack audio files | 9 of 15 | 0 |
+| Runs that upload directly to a server without CPU time, and save their 12 files | 0 of 10 | 10 |
+
+**The option that lost** kept the flags for 15 s from a stream's first request. It passed the first test, but each directory node would have had its own copy, and a direct upload would still have waited.
+
+**Costs.** A delegated start takes a read of etcd and at least two calls more. With `vod` it waits for the run's second file. A server without CPU time still forwards every file of an ffmpeg that knows only that server.
+By reading, a server that becomes or stops being [slow](slow-servers.md) between two first files still changes the order.
+
+## Tests
+
+`TestRunAtAServerThatRefusesStartsKeepsAllFiles`, `TestServerWithoutCPUTimeDelegatesAStart`, `TestServerWithAFullLinkDelegatesAStartFromADirectoryNode`,
+`TestStartIsRefusedIfItCannotBeDelegated` and `TestRefusedStartsShareABudgetOfDelegateCalls`. They replace `TestHLSFileOfANewStreamAvoidsAServerThatRefusesStarts`.
