@@ -4,7 +4,6 @@
 
 | Commit | How it shows | Cause | Proposed fix |
 |---|---|---|---|
-| 9f8ad915 | While servers refuse starts in turn, 4 of 15 ffmpeg runs with `vod`, an audio-only variant and a GOP of 2.5 s saved nothing. Without `vod`, half lacked 2 of 11 audio files | `rankServers` reads `RefusesStarts` for each request, so the variants' first files reach different servers | Keep that set for 15 s from a stream's first request. Tried: 0 of 15 |
 | deb2c1a1 | With `vod` and `%v_.m3u8`, variants named `2048_1024` and `2000_1010` save 0 of 15 files. 03ac1ae5 saves them | `maskTimes` makes their prefixes equal | Prefer a literal prefix in `matchFileName` and `chooseRenditionName`. Tried: 15 of 15 |
 | a6bd7a09 | On a link with a burst every 3.3 s at 60% of the bitrate, 11 of 62 deliveries to Go viewers took over 6 s, and none was refused. Before: 0 of 90, and 29 refusals | `recordRead` omits every gap of over 2.9 s | Undo it. Tried: 1 of 91. A paused viewer then gets `slow-link` again |
 | 1a9cc554 | After a mass departure and a region's kill in a raid on a full fleet, 77 to 138 of 470 displaced viewers stayed unserved, against 60 to 94 (five seeds) | `getTurnoverBps` counts the departure as turnover | Undo it, or cap it by the earlier rate of joins |

@@ -14,8 +14,8 @@ the viewers' reserve compared the process's use with `GOMAXPROCS`, which Go sets
 | Other processes count only by the delays that they cause | [Their use](#regressions) does not show what the scheduler would give the server |
 | A server with 128 streams refuses starts above 80%, or while it is saturated. 1.5 ms for each new stream do not count | Otherwise the starts' own cost slows a fleet's start |
 | For 30 s after that, the rate of starts follows the spare capacity | 10 a second are too many for parts on a full core, and too few on an idle one |
-| A directory node offers a refused start to the next server, and a server that limits starts reports itself as slow | Each directory node chose the same server again |
-| A server reports `RefusesStarts` for 4 s after an overload or a refusal. It is then its region's last choice for a stream without holders | An ffmpeg file waits at its server, so the directory node sees no refusal |
+| A directory node offers a refused start to the next server | Each directory node chose the same server again |
+| A server [delegates](bug-first-files-split-between-servers.md) a start that it refuses | An ffmpeg file waits at its server, so the directory node sees no refusal |
 | After a refusal, the Go publisher does not extend an upload beyond its backlog | A first segment that was accepted at 15 to 20 s had expired successors |
 
 Failovers, resumes and ends are no starts, and are not refused.
@@ -59,8 +59,8 @@ Three servers with 400 streams each shared a core with busy loops, and 20 broadc
 The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated. In a later test of that layout, late saves [exceeded those before the reserve](bug-regressions-at-becdeae6.md).
 
 **ffmpeg runs did not start at a refusing server, although others had room.** Their files avoided it only as a slow server, and slowness is ignored if over a third of a region reports it.
-`RefusesStarts` has no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
-and those servers counted 159 refusals. With it, all saved 12 of 12 files, without a refusal (one run each). An ffmpeg that uploads directly to a refusing server still waits there.
+A reported flag, `RefusesStarts`, had no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
+and those servers counted 159 refusals. With it, all saved 12 of 12 files, without a refusal (one run each). That flag [lost other runs](bug-first-files-split-between-servers.md), and delegation has replaced it.
 
 ## What failed
 
@@ -72,4 +72,4 @@ and those servers counted 159 refusals. With it, all saved 12 of 12 files, witho
 ## Tests
 
 `TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
-`TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestHLSFileOfANewStreamAvoidsAServerThatRefusesStarts`, `TestUsageIsTheMeanOfOneSegmentDuration` and `TestQuotaLimitsTheCoresAndMayChange`.
+`TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestUsageIsTheMeanOfOneSegmentDuration` and `TestQuotaLimitsTheCoresAndMayChange`.

@@ -25,10 +25,14 @@ The figures are measured on three servers of 50 Mbit/s, shaped to 54, with viewe
 
 ## Decisions
 
-- **A start is refused only if the viewers that it displaces cannot move.** The server asks the directory for each, up to 32. A refusal by the server's own budget alone would fail a broadcaster that knows one
-  server while others are idle. Handing the stream to another owner would not help, because forwarding costs the same link. An undeclared bitrate counts as `max-bitrate-mbps`, as in the record. A server without viewers refuses nothing.
+- **A start is refused only if the viewers that it displaces cannot move.** The server asks the directory whether they fit elsewhere. A refusal by the server's own budget alone would fail a broadcaster that knows one
+  server while others are idle. Another owner helps only [if the publisher follows it](bug-first-files-split-between-servers.md), because forwarding costs the same link. A server without viewers refuses nothing.
 - **That lookup is a new viewer's.** The first version asked as for a planned move, which finds only the region's existing replicas. An independent, model-run test then had 10 of 10 uploads refused beside an idle region,
   and beside five idle servers. A displaced viewer's lookup finds those, but may use the reserve: nine simultaneous starts then disrupted 124 of 132 viewers, against none now.
+- **It is one query without effects.** Up to 32 real lookups came first, and each charged a server as a redirect does. An independent, model-run test found that the retries of refused starts then refused joins.
+  With three waiting ffmpeg runs and four free slots, 50 of 50 joins were refused, and none with the query (one run each). The directory sums the free capacity for whole viewers of the highest bitrate among those that would move.
+- **An undeclared bitrate counts as that of the first upload.** It counted as `max-bitrate-mbps`, as in the record, so a full cluster refused a start of 100 kbit/s. That now gets 201, and no viewer of 84 was affected (one run).
+  A broadcast whose later segments are far larger can drop viewers, as can one that raises its declaration.
 - **A forwarder judges a sender by the owner's answers.** A second copy of the owner's rate limit would miss repeats and 409s, and could refuse a valid backlog. Uploads in flight do not count, because
   concurrent renditions on a small link would lose their priority. An idle link refuses nothing.
 - **Forwarded uploads reserve a bitrate, and not an average of their bytes.** With the average, which came first, a backlog would have reserved a multiple for 20 s.
@@ -38,12 +42,13 @@ The figures are measured on three servers of 50 Mbit/s, shaped to 54, with viewe
 ## Cost
 
 On an idle server the page and its scripts wait for nothing. On a full one they wait up to 10 s, and listings up to a hold, and then get 503.
-Measured once on a full server of 50 Mbit/s: at four loads a second, the watch page took up to 20 s instead of 1.1 s. Such a cluster also refuses a start of 1 Mbit/s that declares no bitrate, which used to be harmless.
-A start on a server with viewers visits its streams once, and makes lookups only if it does not fit.
+Measured once on a full server of 50 Mbit/s: at four loads a second, the watch page took up to 20 s instead of 1.1 s.
+A start on a server with viewers visits its streams once, and asks the directory only if it does not fit.
 
 ## What remains
 
 By the code, and not run: a stream that still has holders starts its next broadcast without the check, and so does a failover. A start is checked only against other servers' reports, so simultaneous starts can count on the same room.
 
 Tests: `TestDocumentsGetOnlyTheLinkTimeThatViewersLeave`, `TestIdleServerSendsThePageAndItsScriptsWithoutDelay`, `TestUploadsThatAreNotSavedLoseTheirPriorityAtTheForwardingServer`,
-`TestSavedUploadsKeepTheirPriorityAndAreReservedAtTheForwardingServer`, `TestOnlyAStartIsRefusedForTheLink`, `TestSavesFitOnlyIfNoViewerIsDropped`.
+`TestSavedUploadsKeepTheirPriorityAndAreReservedAtTheForwardingServer`, `TestOnlyAStartIsRefusedForTheLink`, `TestSavesFitOnlyIfNoViewerIsDropped`,
+`TestQueryForRoomCountsAllOtherServersAndChargesNone`.
