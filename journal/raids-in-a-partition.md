@@ -68,7 +68,8 @@ The p99 was 4,752, and its tail again the hint of 1 to 4 s. That hint spreads vi
 - A partition of 2.5 to 4.5 s now moves all viewers that wait then. Save to viewer p99 rises from 0.75 to 0.91 s in that simulation.
 - A cut-off region's viewers reconnect within 0.5 s, as a killed one's do, instead of within 1.75 s.
 - A server that survives all of its peers and directory nodes takes itself for cut off. It redirects to dead servers until their leases expire in its roster, where it refused before. The Go viewer returns with `hops=3`.
-  Real processes repeat that. It is unavoidable: silence, and the refusals of a firewall, look the same in a partition, where the redirect saves the viewer. The survivor has no proof, so it could serve nobody either.
+  Real processes repeat that. It is a trade-off: the survivor cannot tell that from a partition, where the redirect saves the viewer. A refusal, as before, would spare these viewers the dead servers, and fail those in a partition.
+  The survivor has no proof, so it could serve nobody either way.
 - A join that starts a replica at the server in the first 1.3 s of the cut still waits 1.5 s for it.
 
 ## The partition workloads, uncut
