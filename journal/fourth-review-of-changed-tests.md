@@ -15,3 +15,30 @@ An independent, model-run review of seven changes that nobody but their authors 
 **Open in the checker.** Before 60beadca, the load generator counted a 410 during a scheduled broadcast as an error, although not as a violation. It now counts a retry.
 The history checks a 410 only for an admitted viewer, and no longer for an HLS entry. A scripted 410 for a join, and one for an entry, between two saves of one broadcast gave no violation.
 No such answer of the product is known. A check must tell a join from a viewer whose position is in an earlier broadcast, and was not written.
+
+## Two more changes
+
+Another independent, model-run review read these.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| b56b0f59: `runRepair` waits 10 simulated minutes instead of 3 | As strict | It only ends a repair that hangs. Each caller compares the duration with its own limit, of 36 to 150 s, so every repair of over 3 minutes still fails. The expected failure needs 199 s |
+| bc1c521f: two expected failures of busy cores pass after their model changed | Sound, by reading | No limit or load changed. The model of refused joins is unchanged. That of evacuated viewers calls `RecordResume` after each handshake, as a server does at a connection's first request. It assumes that all of them are resumes, and shows nothing about real cores |
+
+## Deleted tests without a successor
+
+[An earlier review](review-of-limits-and-replaced-tests.md#deleted-tests-of-behavior-that-remains) listed four.
+
+| Subject | Successor |
+|---|---|
+| A server's write-back far from etcd; the listing of a window while a restore waits | `TestServerFarFromAFencedEtcdReportsAndAnswersMeanwhile` already has both, with the same delays |
+| The released Go client under faults | `TestReleasedClientSurvivesFaultsAndShortage` is restored with its faults, and builds the client of 03ac1ae5. A checkout without that commit skips it |
+| ffmpeg's random schedules with faults inside the cluster | `TestFFmpegRunsSurviveRandomFaultsInsideTheCluster` is new. `TestFFmpegFilesAreSavedOnceInOrderWithTheirSections` checked only the order |
+
+The new schedules require each undisturbed file, and exactly the true discontinuities. They run on real holders, whose owner crashes in half of them, and also require a file that its successor should await.
+They fail if that wait is 0.1 s, or if every file has a discontinuity; the test of the order passes with the latter. Unlike the deleted test, they have 20 seeds instead of 150, only fMP4, and no playlists but the final ones, and do not compare broadcast IDs.
+
+Longer runs found two losses, both in virtual time and both **open**. `TestFileAtAnotherServerIsSavedInTime` is their expected failure.
+
+- **Seed 206.** A file that reaches another server is lost from 1.2 s after its successor, and not from 2 s. That server first waits 0.8 s for a playlist, which has gone to the earlier one. The schedules now require such a file only up to 1 s.
+- **Seed 1357.** A run lost its section, and the owner crashed. The next run's section was answered only after the earlier run's waiting files, and its second file got 400 at another server. Without the crash, eight scripted variants lost nothing.
