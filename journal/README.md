@@ -181,6 +181,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [small-stream-replicas](small-stream-replicas.md): A local replica for every small stream, against a nearby holder
 - [spill-forecast](spill-forecast.md): Spill by forecast capacity
 - [spill](spill.md): Spill and displacement across regions
+- [status-of-the-bugs-of-03ac1ae5](status-of-the-bugs-of-03ac1ae5.md): What became of the bugs that were known at 03ac1ae5
 - [stock-viewer-links](stock-viewer-links.md): The link of a stock viewer, across failures
 - [stored-fixtures](stored-fixtures.md): Stored data is tested with archives of real clusters
 - [stream-health](stream-health.md): The stream list and upload health
@@ -349,6 +350,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-move-looks-like-growth](bug-move-looks-like-growth.md): A moving viewer made an audience look as if it grew
 - [bug-moves-counted-wrongly](bug-moves-counted-wrongly.md): A moving viewer counted twice, and a kept URL counted as a return
 - [bug-moves-lengthen-redirect-chain](bug-moves-lengthen-redirect-chain.md): Each move added a redirect, and VLC stopped at the third
+- [bug-new-epoch-doubles-repair-rate](bug-new-epoch-doubles-repair-rate.md): A new epoch doubled the rate of a repair, which evicted viewers
 - [bug-nginx-excludes-running-nodes](bug-nginx-excludes-running-nodes.md): nginx excluded all running directory nodes for 10 s
 - [bug-nginx-logs-credentials](bug-nginx-logs-credentials.md): The shipped nginx settings logged tokens and signatures
 - [bug-no-upload-urls-after-restore](bug-no-upload-urls-after-restore.md): An acknowledgement just after a restore had no upload URLs

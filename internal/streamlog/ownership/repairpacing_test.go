@@ -50,6 +50,7 @@ type repairReceiver struct {
 	disk, link   fifoDevice
 	syncTime     time.Duration
 	writtenCount int
+	afterTick    func() // May be nil.
 }
 
 // runRepair returns the duration of the repair at a server that declares capacityBps.
@@ -92,6 +93,9 @@ func describePacedSegment(number uint64) (header metadata.EntryHeader) {
 
 func (r *repairReceiver) runTick() {
 	r.node.HandleTick(r.sim.now)
+	if r.afterTick != nil {
+		r.afterTick()
+	}
 	r.sim.scheduleEvent(ownership.TickInterval, r.runTick)
 }
 
@@ -184,6 +188,32 @@ func TestRepairFillsAVerySlowLinkThatDeclaresTooLittleCapacity(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if duration > maxDuration {
 			t.Errorf("repair took %v with 30%% of the link declared, expected at most %v", duration, maxDuration)
+		}
+	})
+}
+
+// The count of missing segments gives the rate for which a source evicts viewers.
+func TestNewEpochDuringARepairCountsNoSegmentTwice(t *testing.T) {
+	r := &repairReceiver{disk: fifoDevice{bytesPerSecond: 1e9}, link: fifoDevice{bytesPerSecond: 12.5e6}, syncTime: time.Millisecond}
+	maxExcessCount, hasNewEpoch := 0, false
+	r.afterTick = func() {
+		maxExcessCount = max(maxExcessCount, r.node.GetSummary().UnrepairedCount-(pacedStreamCount*pacedSegmentCount-r.writtenCount))
+		if hasNewEpoch || r.writtenCount < pacedSegmentCount {
+			return
+		}
+		if hasNewEpoch = true; maxExcessCount > 0 {
+			t.Fatalf("UnrepairedCount exceeded the missing segments by %d before the new epoch", maxExcessCount)
+		}
+		for name, record := range r.records {
+			record.Revision, record.Epoch = record.Revision+1, record.Epoch+1
+			r.records[name] = record
+			r.node.HandleReadResult(r.sim.now, name, record, nil) // A holder starts no read by itself here.
+		}
+	}
+	r.runRepair(t, 90e6)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if maxExcessCount > 0 {
+			t.Errorf("UnrepairedCount exceeded the missing segments by %d, expected 0", maxExcessCount)
 		}
 	})
 }
