@@ -47,6 +47,20 @@ Cost: that segment is longer, which can raise the target duration as a pause doe
 The expected failure demanded segments of 2 s. `TestDelayOfAllRenditionsKeepsSegmentDurations` now demands, for many delays, that each segment of each rendition lasts as long as its pictures,
 and that only keyframes within the delay are passed. `TestDelayedKeyframeEndsNoSegmentThatHasPassedIt` has the exact durations.
 
+### A delay before each keyframe
+
+An independent, model-run test found a regression of that rule: with two video tracks that stall for 1.1 s before each keyframe, no keyframe ended a segment.
+Now a segment skips only the keyframes of one delay: those that the parts had passed when the last track delivered the first of them.
+
+| Segments of a real ingress, 40 s with keyframes every 2 s | Before | After |
+|---|---|---|
+| A stall of 1.1 s before each keyframe | 2, 30 and 8 s | At most 4.6 s |
+| A stall of 1.5 s | 2, 30 and 8 s | At most 4.9 s |
+| A stall of 0.8 s, or of 1.5 s before each second keyframe | 2 s, or 4 s | The same |
+
+A first attempt fixed the end of the delay when the first track had the keyframe. That was too early if another track lagged, and gave 6.12 s for 6 s of video.
+Cost: a segment that ends at a second delayed keyframe lists up to the delay more than its pictures last, and the next one less. Test: `TestDelayBeforeEachKeyframeAtMostDoublesASegment`.
+
 ## Open
 
 With open GOPs in H.264, the still picture after 10 s is a recovery point, and Chromium reports a decode error. At 03ac1ae5, hls.js stalled at the same pause and did not resume.

@@ -122,6 +122,22 @@ func TestDelayedKeyframeEndsNoSegmentThatHasPassedIt(t *testing.T) {
 	}
 }
 
+func TestDelayBeforeEachKeyframeAtMostDoublesASegment(t *testing.T) {
+	const interval, lead = 2 * time.Second, 300 * time.Millisecond
+	for delay := 800 * time.Millisecond; delay < interval; delay += 100 * time.Millisecond {
+		arrivals := slices.Concat(generatedTrack{}.generateFrames(0), generatedTrack{}.generateFrames(1))
+		for index, next := range arrivals {
+			if offset := (next.at + lead) % interval; next.at > 3*time.Second {
+				arrivals[index].at = max(next.at, next.at-offset+delay+offset/4)
+			}
+		}
+		durations, _ := cutArrivals(t, append(arrivals, generatedTrack{isAudio: true}.generateFrames(0)...))
+		if expected := 2*interval + delay; slices.Max(durations) > expected {
+			t.Errorf("delay of %v: durations = %v, expected at most %v", delay, durations, expected)
+		}
+	}
+}
+
 // Chromium cannot decode an H.264 recovery point twice in a row.
 func TestStillPictureOfAnOpenGOPIsAnIDRPicture(t *testing.T) {
 	const recoveryPoint = "\x41\x88picture"

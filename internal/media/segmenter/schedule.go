@@ -27,6 +27,9 @@ type schedule struct {
 	boundaries []boundary // Ascending.
 	// dueAt is the presentation time from which a keyframe can start the next segment.
 	dueAt time.Duration
+	// delayStart is the decode time of the first delayed keyframe in the open segment. delayEnd is the end of the parts when the
+	// last track had that keyframe. They are equal without a delay.
+	delayStart, delayEnd time.Duration
 }
 
 func (s *schedule) startSchedule(pts time.Duration, options Options) {
@@ -37,6 +40,7 @@ func (s *schedule) startSchedule(pts time.Duration, options Options) {
 
 func (s *schedule) addBoundary(added boundary, target time.Duration) {
 	s.boundaries, s.dueAt = append(s.boundaries[max(len(s.boundaries)+1-maxBoundaryCount, 0):], added), added.pts+getDueDuration(target)
+	s.delayEnd = s.delayStart
 }
 
 // findIndex returns the index of the latest boundary that frame has reached. Video waits for a keyframe within the tolerance.
@@ -65,7 +69,7 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 			isUndecided := func(other *rendition) bool { return other.track.IsVideo && len(other.main.frames) > 0 }
 			return mustDecide || r.track.IsVideo || !slices.ContainsFunc(g.renditions, isUndecided)
 		}
-	} else if g.hasEmittedAudioAfter(frame.DTS) {
+	} else if g.skipDelayedKeyframe(frame.DTS) {
 		return true
 	} else if isCut, isDecided := g.compareKeyframes(r, frame.PTS, frame.PTS-last.pts); !isDecided || !isCut {
 		return isDecided || mustDecide
@@ -81,14 +85,25 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 	return true
 }
 
-// hasEmittedAudioAfter reports whether audio has ended a part of a video rendition after dts, and after that rendition's latest
-// picture. The duration of that part cannot be corrected, so a delayed keyframe at dts cannot end the segment.
+// skipDelayedKeyframe reports whether audio has ended a part of a video rendition after dts, and after that rendition's latest
+// picture. The duration of that part cannot be corrected, so the keyframe at dts ends no segment. Only the keyframes of one delay
+// are skipped, because video that is delayed before each keyframe would otherwise end none.
 // After a loss of video, the next keyframe starts a period in any case.
-func (g *Group) hasEmittedAudioAfter(dts time.Duration) bool {
-	return slices.ContainsFunc(g.renditions, func(r *rendition) bool {
-		p := r.period
-		return p != nil && p.main == kindVideo && !p.hasLoss[kindVideo] && p.partStart > max(dts+alignmentTolerance, p.clocks[kindVideo].dts)
-	})
+func (g *Group) skipDelayedKeyframe(dts time.Duration) bool {
+	partsEnd := dts
+	for _, r := range g.renditions {
+		if p := r.period; p != nil && p.main == kindVideo && !p.hasLoss[kindVideo] && p.partStart > p.clocks[kindVideo].dts {
+			partsEnd = max(partsEnd, p.partStart)
+		}
+	}
+	if partsEnd <= dts+alignmentTolerance {
+		return false
+	}
+	s := &g.schedule
+	if s.delayEnd == s.delayStart || dts <= s.delayStart+alignmentTolerance {
+		s.delayStart, s.delayEnd = dts, partsEnd
+	}
+	return s.delayEnd > dts+alignmentTolerance
 }
 
 // compareKeyframes decides whether the keyframe of r at pts ends a segment of the duration elapsed. It ignores the tracks that lag.
