@@ -106,6 +106,9 @@ func (r *receiver) isSilent() bool {
 	return time.Since(*r.frameAt.Load()) > api.HeartbeatTimeout && !r.isFirstFrameDue()
 }
 
+// hasBacklog is false for a nil receiver. Any goroutine may call it.
+func (r *receiver) hasBacklog() bool { return r != nil && r.backlogPartCount.Load() > 0 }
+
 func (r *receiver) MarkLoss(track elementary.Track, cause string) error {
 	if r.hasFrameSinceLoss && !r.segmenter.IsAwaitingKeyframe() {
 		r.metrics.losses.WithLabelValues(r.protocol).Inc()

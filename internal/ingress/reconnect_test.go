@@ -131,6 +131,27 @@ func TestReconnectIsNotRefusedForTheBacklogOfItsPredecessor(t *testing.T) {
 	}
 }
 
+func TestCompetitorIsRefusedAsBusyBesideAHalfOpenConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &recoveringCluster{}
+		service := newTestService(cluster)
+		service.admission.maxBroadcastCount = 2
+		var sessions sync.WaitGroup
+		defer sessions.Wait()
+		startSession := func(service *Service, protocol string, connection *endingConnection, delay time.Duration) {
+			connection.closed, connection.cancel = context.WithCancel(t.Context())
+			sessions.Go(func() { service.ServeConnection(t.Context(), protocol, connection) })
+			time.Sleep(delay)
+		}
+		startSession(service, "first", &endingConnection{duration: time.Second, isHalfOpen: true}, 4*time.Second)
+		startSession(newTestService(cluster), "reconnect", &endingConnection{duration: 30 * time.Second}, time.Second)
+		startSession(service, "competitor", &endingConnection{}, openTimeout/2)
+		if actual := testutil.ToFloat64(service.metrics.connections.WithLabelValues("competitor", "busy")); actual != 1 {
+			t.Errorf("connections with the result busy = %v, expected 1", actual)
+		}
+	})
+}
+
 func TestReconnectAtAnotherIngressWaitsForASlowBacklog(t *testing.T) {
 	actual := runReconnect(t, reconnectCase{firstDuration: 6 * time.Second, outageDuration: 6 * time.Second, saveInterval: time.Second / 4, usesAnotherIngress: true})
 	knownissue.ExpectFailure(t, func(t testing.TB) {

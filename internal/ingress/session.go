@@ -41,6 +41,8 @@ type session struct {
 	openDuration time.Duration
 	warnings     inputWarnings
 	warningLog   *rate.Limiter
+	// backlogPartCount is the number of parts that wait for their upload.
+	backlogPartCount atomic.Int64
 	// limitRejection is the cluster's latest 429.
 	limitRejection atomic.Pointer[timedError]
 }
@@ -118,13 +120,15 @@ func (s *session) readCredentials() (*client.Publisher, error) {
 	return publisher, nil
 }
 
-// openBroadcast waits beyond the timeout of publisher while the stream's previous connection at this ingress is silent.
-// Only the backlog of that connection keeps the stream busy then.
+// openBroadcast waits beyond the timeout of publisher while the stream's previous connection at this ingress is silent,
+// and uploads a backlog. Without that backlog, another encoder keeps the stream busy.
 func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher) error {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	for startedAt := time.Now(); ; {
-		previous, hasPrevious := s.receivers.Load(s.stream)
+		stored, _ := s.receivers.Load(s.stream)
+		previous, _ := stored.(*receiver)
+		hadBacklog := previous.hasBacklog() // It keeps the stream busy for api.HeartbeatTimeout after its end.
 		err := publisher.OpenBroadcast(ctx)
 		s.openDuration = time.Since(startedAt)
 		switch problem, isProblem := errors.AsType[*client.Problem](err); {
@@ -132,7 +136,7 @@ func (s *session) openBroadcast(ctx context.Context, publisher *client.Publisher
 			return classifyClusterError(err)
 		case ctx.Err() != nil: // The wait was too short to show another encoder.
 			return fmt.Errorf("%w: the previous broadcast is not replaced within %v", ErrUnavailable, openTimeout)
-		case !hasPrevious || !previous.(*receiver).isSilent():
+		case (!hadBacklog && !previous.hasBacklog()) || !previous.isSilent():
 			return ErrStreamBusy
 		}
 	}
@@ -149,7 +153,7 @@ func (s *session) publishMedia(ctx context.Context, publisher *client.Publisher)
 		})
 	}
 	uploads := &uploadGroup{publisher: publisher, startUploader: func(target partPublisher) *uploader {
-		started := newUploader(target, s.metrics, s.options.MaxSegmentBytes)
+		started := newUploader(target, s.metrics, s.options.MaxSegmentBytes, &s.backlogPartCount)
 		startTask(func() error { return s.explainUploadError(started.uploadQueue(uploadContext, s.reportDroppedParts)) })
 		return started
 	}}

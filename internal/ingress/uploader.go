@@ -31,6 +31,8 @@ type uploader struct {
 	maxQueuedBytes int64
 	queue          chan client.Part
 	queuedBytes    atomic.Int64
+	// backlogPartCount counts the parts without a result, of all uploaders of the session.
+	backlogPartCount *atomic.Int64
 
 	// bitrate and pacer belong to the reader's goroutine.
 	bitrate media.BitrateEstimator
@@ -40,10 +42,10 @@ type uploader struct {
 	publisher partPublisher
 }
 
-func newUploader(publisher partPublisher, metrics *metrics, maxSegmentBytes int) *uploader {
+func newUploader(publisher partPublisher, metrics *metrics, maxSegmentBytes int, backlogPartCount *atomic.Int64) *uploader {
 	return &uploader{
 		publisher: publisher, metrics: metrics, maxQueuedBytes: maxQueuedSegmentSizes * int64(maxSegmentBytes),
-		queue: make(chan client.Part, queueCapacity), pacer: broadcast.NewPacer(),
+		queue: make(chan client.Part, queueCapacity), pacer: broadcast.NewPacer(), backlogPartCount: backlogPartCount,
 	}
 }
 
@@ -53,6 +55,7 @@ func (u *uploader) addPart(ctx context.Context, part segmenter.Part) error {
 	if len(u.queue) == queueCapacity || u.queuedBytes.Add(int64(len(part.Body))) > u.maxQueuedBytes {
 		return fmt.Errorf("%w: %d parts with %d bytes are unsaved", errRateLimit, len(u.queue), u.queuedBytes.Load())
 	}
+	u.backlogPartCount.Add(1)
 	u.queue <- client.Part{IsIndependent: part.IsIndependent, IsLast: part.IsLast, Segment: client.Segment{
 		Body: part.Body, Index: part.Index, Duration: part.Duration, ContentType: part.ContentType, Discontinuity: part.Discontinuity,
 		BitrateBps: u.bitrate.AddPart(len(part.Body), part.Duration, part.IsLast), CompletedAt: time.Now(),
@@ -68,6 +71,7 @@ func (u *uploader) uploadQueue(ctx context.Context, reportLoss func(cause error)
 	isDropping := false
 	err := u.publisher.PublishParts(ctx, u.queue, func(result client.PartResult) {
 		age, size := time.Since(result.Part.CompletedAt), len(result.Part.Body)
+		u.backlogPartCount.Add(-1)
 		switch u.queuedBytes.Add(-int64(size)); {
 		case result.Err == nil:
 			u.metrics.savedBytes.Add(float64(size))

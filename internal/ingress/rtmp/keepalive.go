@@ -1,9 +1,11 @@
 package rtmp
 
 import (
-	"crypto/tls"
 	"net"
+	"syscall"
 	"time"
+
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 const (
@@ -15,14 +17,16 @@ const (
 	maxAcknowledgementAge = keepAliveInterval * 3 / 2
 )
 
+// tcpSocket is implemented by *net.TCPConn, and by each type that embeds one.
+type tcpSocket interface {
+	syscall.Conn
+	SetKeepAliveConfig(net.KeepAliveConfig) error
+}
+
 // getTCPSocket returns nil for another transport.
-func (c *connection) getTCPSocket() *net.TCPConn {
-	socket := c.Conn
-	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
-		socket = encrypted.NetConn()
-	}
-	tcpSocket, _ := socket.(*net.TCPConn)
-	return tcpSocket
+func (c *connection) getTCPSocket() tcpSocket {
+	socket, _ := rawsocket.UnwrapConn(c.Conn).(tcpSocket)
+	return socket
 }
 
 // startKeepAlive uses TCP's probes, because an encoder answers no RTMP ping while it waits for its first frame.

@@ -1,23 +1,21 @@
 package rtmp
 
 import (
+	"errors"
 	"math"
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // readAcknowledgementAge returns the time since the peer's latest data or acknowledgement, or the maximum for a closed socket.
-func readAcknowledgementAge(socket *net.TCPConn) time.Duration {
-	age := time.Duration(math.MaxInt64)
-	if rawSocket, err := socket.SyscallConn(); err == nil {
-		_ = rawSocket.Control(func(descriptor uintptr) { // It fails only for a closed socket.
-			age = 0
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				age = time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-			}
-		})
+func readAcknowledgementAge(socket tcpSocket) time.Duration {
+	info, err := rawsocket.ReadTCPInfo(socket)
+	if errors.Is(err, net.ErrClosed) {
+		return math.MaxInt64
+	} else if err != nil {
+		return 0
 	}
-	return age
+	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 }

@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bitlark.example/bitlark/internal/ingress/ingresstest"
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 // connectIdleEncoder returns both ends of a connection that waits for its first frame.
 func connectIdleEncoder(t *testing.T) (encoder *net.TCPConn, accepted *connection) {
 	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := rawsocket.ListenTCP("127.0.0.1:0") // The listener of a node.
 	if err != nil {
 		t.Fatal(err)
 	}

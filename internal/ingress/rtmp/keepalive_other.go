@@ -2,10 +2,7 @@
 
 package rtmp
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
 // readAcknowledgementAge returns 0, because only Linux reports the age.
-func readAcknowledgementAge(*net.TCPConn) time.Duration { return 0 }
+func readAcknowledgementAge(tcpSocket) time.Duration { return 0 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"bitlark.example/bitlark/internal/transport/rawsocket"
 )
 
 var errClientGone = errors.New("the client has closed its connection")
@@ -12,7 +14,7 @@ var errClientGone = errors.New("the client has closed its connection")
 // readInputAge returns the time since the kernel last received data, which includes a pause of the
 // process. It returns errClientGone after the peer's FIN or reset.
 func (s tcpSender) readInputAge() (time.Duration, error) {
-	info, err := s.readTCPInfo()
+	info, err := rawsocket.ReadTCPInfo(s.tcpSocket)
 	if err != nil {
 		return 0, err
 	}
@@ -20,15 +22,4 @@ func (s tcpSender) readInputAge() (time.Duration, error) {
 		return 0, errClientGone
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond, nil
-}
-
-func (s tcpSender) readTCPInfo() (info *unix.TCPInfo, err error) {
-	rawSocket, err := s.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	controlErr := rawSocket.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	})
-	return info, errors.Join(controlErr, err)
 }

@@ -136,10 +136,7 @@ func (p *poller) dispatchEvents(events []unix.EpollEvent) {
 }
 
 func getRawSocket(socket net.Conn) (syscall.RawConn, error) {
-	if wrapper, isWrapper := socket.(interface{ NetConn() net.Conn }); isWrapper {
-		socket = wrapper.NetConn()
-	}
-	if withDescriptor, hasDescriptor := socket.(syscall.Conn); hasDescriptor {
+	if withDescriptor, hasDescriptor := rawsocket.UnwrapConn(socket).(syscall.Conn); hasDescriptor {
 		return withDescriptor.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported

@@ -24,6 +24,14 @@ func newConn(socket net.Conn, err error) (net.Conn, error) {
 	return &Conn{tcpSocket, raw}, nil
 }
 
+// UnwrapConn returns the connection below a wrapper such as *tls.Conn, or socket itself.
+func UnwrapConn(socket net.Conn) net.Conn {
+	if wrapper, isWrapper := socket.(interface{ NetConn() net.Conn }); isWrapper {
+		return wrapper.NetConn()
+	}
+	return socket
+}
+
 // DialTCP returns a *Conn.
 func DialTCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	return newConn(dialer.DialContext(ctx, "tcp", address))
