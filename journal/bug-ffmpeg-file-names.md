@@ -20,11 +20,32 @@ A second independent test found three.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `name:cam01` and `name:cam11` with `vod` got a false discontinuity and 409 | Their first files look like those of `%v` with `-start_number 10` | That rule is removed, so the default start number wins again. `TestVariantsWithStartNumber10KeepAllFiles` is the expected failure |
+| `name:cam01` and `name:cam11` with `vod` got a false discontinuity and 409 | Their first files look like those of `%v` with `-start_number 10` | That rule is removed, so the default start number wins again. The next section serves both |
 | `name:2048x1024` and `name:2000x1000` with `vod` saved no file | Both counted as dates | A date needs a valid month and day, and no `x` |
 | `%Y-%m-%d_%H-%M-%S.ts` got 409 with advice about run names at the next minute | The final number wraps | A later time without a higher index gets 400 that names `-strftime`, at the server of the last file. `TestOnlyAWrappedFinalNumberIsRefusedForStrftime` |
 
 A time without seconds is still not omitted from a pattern, because a variant's name after a date, such as `_240` and `_140`, would then be taken for one.
+
+## Several readings of one name
+
+A third independent test found that variants named `2048_1024` and `2000_1010` saved no file with `vod`, because both counted as dates. A `-start_number` of 10, 20, 100 or 1000 still lost files after a name that ends in a digit.
+Each earlier fix had chosen one reading of a name, and had broken the other. Now all readings stay, and the run decides:
+
+- The record keeps each variant's first file name. Each split of the digits that those names share gives a prefix, and indexes count from the first file with any of them. The index nearest to the run's newest wins, as it already did between variants. The final playlist's numbers are converted in the same way.
+- If two variants give the same index, the prefix that is literally closest wins. That also separates `cam1` from `cam10`.
+
+Removing the masks was not chosen: variants with `-strftime` and `vod` would save one or two files again, as at 03ac1ae5.
+
+Real ffmpeg 9 sent 15 files of two variants in each of 122 generated namings: ten pairs of names, six file patterns and eight start numbers.
+
+| Namings | 03ac1ae5 | 5684432c | Now |
+|---|---|---|---|
+| Both variants are whole, without a discontinuity | 10 | 70 | 117 |
+
+With `vod`, 03ac1ae5 saves one variant, often mixed with files of the other. Two of the five others, `720p` beside `720p60`, have all files and one discontinuity.
+Three have a name like a date directly before a `-strftime` time, which the mask takes for that date's time of day. They lose nearly all files, as at 03ac1ae5.
+
+**Cost.** One more file name for each such variant in the run's record. **Test:** `TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant`.
 
 ## What remains
 

@@ -67,6 +67,8 @@ type EncoderRendition struct {
 	Playlist    string `json:"playlist,omitempty"`
 	FilePrefix  string `json:"file_prefix,omitempty"`
 	InitSection string `json:"section,omitempty"`
+	// FirstStem is the name of the first file without its extension, if that file and no playlist has shown the variant.
+	FirstStem string `json:"first_stem,omitempty"`
 	// EndIndex follows the last file once the final playlist has been applied, and is otherwise 0.
 	EndIndex uint64 `json:"end_index,omitempty"`
 }

@@ -50,51 +50,81 @@ func TestFileNamesWithATimeAreSavedWithoutDiscontinuities(t *testing.T) {
 	}
 }
 
-// uploadTwoVariants sends the files of two variants without playlists. It returns an error unless all are saved, the second variant's as expectedName.
-func uploadTwoVariants(t *testing.T, expectedName string, formatName func(variant, index int) string) (failure error) {
-	const fileCount = 13
-	bodies, nullPacket := generateBodies(fileCount), "\x47\x1f\xff\x10"+strings.Repeat("\xff", 184)
+// vodNaming has the file names of two variants with -hls_playlist_type vod. Each is a prefix, in which TIME is replaced, and a number.
+type vodNaming struct {
+	prefixes    [2]string
+	startNumber int
+}
+
+// uploadTwoVariants sends the files of naming, and then the playlists. It returns an error unless each variant is one rendition
+// that has its own files in order, and no discontinuity.
+func uploadTwoVariants(t *testing.T, naming vodNaming, bodies []string) (failure error) {
+	nullPacket := "\x47\x1f\xff\x10" + strings.Repeat("\xff", 184)
+	getBody := func(variant, index int) string { return bodies[index] + strings.Repeat(nullPacket, variant) }
 	runWithHLSCluster(t, func(c *hlsCluster) {
-		for index, body := range bodies {
-			for variant := range 2 {
-				c.pending.Go(func() { c.putFile(0, "1/"+formatName(variant, index), body+strings.Repeat(nullPacket, variant)) })
+		var entries [2]string
+		for index := range len(bodies) {
+			createdAt := time.Date(2027, time.January, 31, 23, 59, 50+2*index, 0, time.UTC)
+			for variant, prefix := range naming.prefixes {
+				name := fmt.Sprintf("%s%d.ts", strings.ReplaceAll(prefix, "TIME", createdAt.Format("20060102150405")), naming.startNumber+index)
+				entries[variant] += "#EXTINF:2.0,\n" + name + "\n"
+				c.pending.Go(func() { c.putFile(0, "1/"+name, getBody(variant, index)) })
+				if index == len(bodies)-1 {
+					playlist := fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n%s#EXT-X-ENDLIST\n", naming.startNumber, entries[variant])
+					c.pending.Go(func() { c.putFile(0, "1/"+prefix+".m3u8", playlist) })
+				}
 			}
 			time.Sleep(2 * time.Second)
 		}
 		c.waitForFiles()
-		uploads, err := c.GetService(0).ListRenditionUploads(c.t.Context(), streamlog.HLSTestStream, expectedName)
-		if len(uploads) != fileCount || uploads[0].GetRenditionName() != expectedName || strings.Count(c.responses.String(), ".ts 201") != 2*fileCount {
-			failure = errors.Join(err, fmt.Errorf("rendition %s has %d files, expected %d:\n%s", expectedName, len(uploads), fileCount, &c.responses))
-		}
+		failure = checkTwoRenditions(c, len(bodies), getBody)
 	})
 	return failure
 }
 
-func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
-	for expectedName, formatName := range map[string]func(variant, index int) string{
-		"1":     func(variant, index int) string { return fmt.Sprintf("%d%d.ts", variant, index) },
-		"cam11": func(variant, index int) string { return fmt.Sprintf("cam%d1%d.ts", variant, index) },
-		"2048x1024": func(variant, index int) string {
-			return fmt.Sprintf("%s_%d.ts", []string{"2000x1010", "2048x1024"}[variant], index)
-		},
-		"v1-20270131235900": func(variant, index int) string {
-			return fmt.Sprintf("v%d-202701312359%02d-%d.ts", variant, 2*index, index)
-		},
-	} {
-		if err := uploadTwoVariants(t, expectedName, formatName); err != nil {
-			t.Error(err)
-		}
+func checkTwoRenditions(c *hlsCluster, fileCount int, getBody func(variant, index int) string) error {
+	service, ctx := c.GetService(0), c.t.Context()
+	uploads, err := service.ListRenditionUploads(ctx, streamlog.HLSTestStream, "")
+	if err != nil || len(uploads) == 0 || uploads[len(uploads)-1].Renditions.GetCount() != 2 {
+		return errors.Join(err, fmt.Errorf("expected two renditions:\n%s", &c.responses))
 	}
+	var savedVariants []int
+	for _, rendition := range uploads[len(uploads)-1].Renditions.ListRenditions() {
+		uploads, err := service.ListRenditionUploads(ctx, streamlog.HLSTestStream, rendition.Name)
+		if len(uploads) != fileCount {
+			return errors.Join(err, fmt.Errorf("rendition %s has %d files, expected %d:\n%s", rendition.Name, len(uploads), fileCount, &c.responses))
+		}
+		variant := 0
+		for index, upload := range uploads {
+			saved, err := service.ReadRenditionSegment(ctx, streamlog.HLSTestStream, rendition.Name, upload.Number)
+			if err != nil {
+				return err
+			} else if index == 0 && string(saved.Body) != getBody(0, 0) {
+				variant = 1
+			}
+			if string(saved.Body) != getBody(variant, index) || (index > 0 && upload.Discontinuity) {
+				return fmt.Errorf("segment %d of rendition %s is another file, or has a discontinuity", index, rendition.Name)
+			}
+		}
+		savedVariants = append(savedVariants, variant)
+	}
+	if savedVariants[0] == savedVariants[1] {
+		return errors.New("both renditions have the same variant")
+	}
+	return nil
 }
 
-// The variants out_01 and out_11 with the default start number have the same first files.
-func TestVariantsWithStartNumber10KeepAllFiles(t *testing.T) {
-	err := uploadTwoVariants(t, "out_1", func(variant, index int) string { return fmt.Sprintf("out_%d%d.ts", variant, index+10) })
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if err != nil {
-			t.Error(err)
+func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
+	const fileCount = 13
+	bodies := generateBodies(fileCount)
+	for _, naming := range []vodNaming{
+		{[2]string{"0", "1"}, 0}, {[2]string{"out_0", "out_1"}, 10}, {[2]string{"cam01", "cam11"}, 0},
+		{[2]string{"2048_1024_", "2000_1010_"}, 0}, {[2]string{"v0-TIME-", "v1-TIME-"}, 0},
+	} {
+		if err := uploadTwoVariants(t, naming, bodies); err != nil {
+			t.Errorf("%+v: %v", naming, err)
 		}
-	})
+	}
 }
 
 func TestOnlyAWrappedFinalNumberIsRefusedForStrftime(t *testing.T) {

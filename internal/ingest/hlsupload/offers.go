@@ -118,7 +118,7 @@ func (r *run) offerFile(ctx context.Context, f *file, own *ticket) {
 	joinQueue := func() {
 		r.updateState(func() {
 			if r.record.HasRenditions() {
-				own.rendition, own.rank = f.listing.describeVariant(r.record.Renditions).Name, f.listing.sequence+1
+				own.rendition, own.rank = f.listing.describeVariant(r.record.Renditions).Name, f.listing.getIndex(r.record.Renditions)+1
 			}
 		})
 	}

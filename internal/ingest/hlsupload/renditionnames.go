@@ -43,10 +43,12 @@ func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.Enc
 			return variant.FilePrefix == other.FilePrefix
 		}
 		// Without a playlist, the final zeros of a name count as those of the number.
-		return strings.TrimRight(maskTimes(variant.FilePrefix), "0") == strings.TrimRight(maskTimes(other.FilePrefix), "0")
+		return slices.ContainsFunc(listFilePrefixes(known, other), func(prefix string) bool {
+			return strings.TrimRight(maskTimes(variant.FilePrefix), "0") == strings.TrimRight(maskTimes(prefix), "0")
+		})
 	}
-	if index := slices.IndexFunc(known, isSame); index >= 0 {
-		return known[index].Name
+	if matches := slices.DeleteFunc(slices.Clone(known), func(other metadata.EncoderRendition) bool { return !isSame(other) }); len(matches) > 0 {
+		return selectClosestVariant(variant.FilePrefix, matches...).Name
 	} else if variant.Playlist == "" && variant.FilePrefix == "" { // It is recovered from the window.
 		return variant.Name
 	}
@@ -59,6 +61,20 @@ func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.Enc
 		return distinctName
 	}
 	return shorten(name)
+}
+
+// selectClosestVariant returns the first of variants whose FilePrefix shares the most leading bytes with name, and has the fewest others.
+// That separates the variants that are equal without their times or final zeros, such as 2048_1024 and 2000_1010, or cam1 and cam10.
+func selectClosestVariant(name string, variants ...metadata.EncoderRendition) metadata.EncoderRendition {
+	countSharedBytes := func(prefix string) (count int) {
+		for count < min(len(name), len(prefix)) && name[count] == prefix[count] {
+			count++
+		}
+		return count
+	}
+	return slices.MaxFunc(variants, func(a, b metadata.EncoderRendition) int {
+		return cmp.Or(countSharedBytes(a.FilePrefix)-countSharedBytes(b.FilePrefix), len(b.FilePrefix)-len(a.FilePrefix))
+	})
 }
 
 // describeVariant returns what the entry tells about its variant, which has its name among known.
@@ -74,20 +90,39 @@ func (l listing) describeVariant(known []metadata.EncoderRendition) metadata.Enc
 	return variant
 }
 
+// getIndex returns the index of the entry's file in its rendition, which is usually its media sequence number.
+func (l listing) getIndex(known []metadata.EncoderRendition) uint64 {
+	index, _ := computeIndex(known, l.describeVariant(known), l.sequence)
+	return index
+}
+
+// parseNumberAfter returns the number that follows prefix in stem. It ignores the times in both.
+func parseNumberAfter(stem, prefix string) (number uint64, found bool) {
+	digits, hasPrefix := strings.CutPrefix(maskTimes(stem), maskTimes(prefix))
+	number, err := strconv.ParseUint(digits, 10, 62)
+	return number, hasPrefix && prefix != "" && err == nil
+}
+
 func findRendition(renditions []metadata.EncoderRendition, name string) int {
 	return slices.IndexFunc(renditions, func(rendition metadata.EncoderRendition) bool { return rendition.Name == name })
 }
 
-// matchFileName returns the rendition and the media sequence number that the name of a file implies. It requires r.mu.
+// matchFileName returns the rendition and the index that the name of a file implies. It requires r.mu.
 // 720p600.ts is both file 600 of 720p and file 0 of 720p60. Those numbers differ by at least 10, so the nearer to the run's newest decides.
 func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, index uint64, found bool) {
 	if !r.record.HasRenditions() {
 		return matched, 0, false
 	}
-	variants, newest := slices.Clone(r.record.Renditions), int64(-1)
+	known, newest := r.record.Renditions, int64(-1)
+	var variants []metadata.EncoderRendition
+	for _, variant := range known {
+		for _, variant.FilePrefix = range listFilePrefixes(known, variant) {
+			variants = append(variants, variant)
+		}
+	}
 	for _, entries := range r.listings.byPlaylist { // A recovered record has no prefixes.
 		last := entries[len(entries)-1]
-		variants, newest = append(variants, last.describeVariant(r.record.Renditions)), max(newest, int64(last.sequence))
+		variants, newest = append(variants, last.describeVariant(known)), max(newest, int64(last.getIndex(known)))
 	}
 	for _, saved := range r.lastSaved {
 		if saved.rendition != "" {
@@ -96,15 +131,22 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	}
 	measureDistance := func(index uint64) int64 { return max(int64(index)-newest, newest-int64(index)) }
 	for _, variant := range variants {
-		digits, hasPrefix := strings.CutPrefix(maskTimes(getStem(name)), maskTimes(variant.FilePrefix))
-		number, err := strconv.ParseUint(digits, 10, 62)
-		switch {
-		case !hasPrefix || variant.FilePrefix == "" || err != nil || (found && variant.Name == matched.Name):
+		number, hasPrefix := parseNumberAfter(getStem(name), variant.FilePrefix)
+		if !hasPrefix {
+			continue
+		}
+		switch candidate, isValid := computeIndex(known, variant, number); {
+		case !isValid, found && variant.Name == matched.Name && (newest < 0 || candidate == index):
+		case found && candidate == index:
+			matched = selectClosestVariant(name, matched, variant)
 		case found && newest < 0:
 			return matched, 0, false
-		case !found || measureDistance(number) < measureDistance(index):
-			matched, index, found = variant, number, true
+		case !found || measureDistance(candidate) < measureDistance(index):
+			matched, index, found = variant, candidate, true
 		}
+	}
+	if position := findRendition(known, matched.Name); found && position >= 0 && matched.FirstStem != "" {
+		matched = known[position]
 	}
 	return matched, index, found
 }

@@ -37,7 +37,7 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 	if f.rendition != "" || !record.HasRenditions() {
 		return nil
 	}
-	variant, index, found := f.listing.describeVariant(record.Renditions), f.listing.sequence, f.listing.playlist != ""
+	variant, index, found := f.listing.describeVariant(record.Renditions), f.listing.getIndex(record.Renditions), f.listing.playlist != ""
 	if !found {
 		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {
 			return newUnlistedProblem(f.name)
@@ -112,8 +112,9 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 	if !hasEnded {
 		return r.checkAlignment(last)
 	}
-	name := last.describeVariant(r.getRecord().Renditions).Name
-	own := &ticket{runName: r.name, rendition: name, rank: last.sequence + 2, receivedAt: time.Now()}
+	known := r.getRecord().Renditions
+	name, lastIndex := last.describeVariant(known).Name, last.getIndex(known)
+	own := &ticket{runName: r.name, rendition: name, rank: lastIndex + 2, receivedAt: time.Now()}
 	if err := r.addTicket(own); err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 		r.readState(func() {
 			isPending = slices.ContainsFunc(r.tickets, func(other *ticket) bool { return other.runName == r.name && other.rendition == "" && !other.isArriving })
 		})
-		if newest, found, _ := r.findNewestUpload(ctx, r.getRunID(""), name); found && newest.Index >= last.sequence {
+		if newest, found, _ := r.findNewestUpload(ctx, r.getRunID(""), name); found && newest.Index >= lastIndex {
 			break
 		}
 		if wait.recordMiss(ctx); !wait.mayHaveBacklog(ctx) && !isPending && time.Since(startedAt) > 2*reorderTimeout {
@@ -135,7 +136,7 @@ func (r *run) applyRenditionPlaylist(ctx context.Context, last listing, hasEnded
 	}
 	r.updateState(func() {
 		if findRendition(r.record.Renditions, name) >= 0 {
-			r.variants.endIndexes[name] = last.sequence + 1
+			r.variants.endIndexes[name] = lastIndex + 1
 		}
 	})
 	update, cancel := context.WithTimeout(ctx, reorderTimeout)

@@ -43,15 +43,21 @@ func (g *firstFiles) addFile(f *file) {
 	}
 }
 
-// findSharedNumber returns the media sequence number with which all stems end, or "". Digits before it belong to the variants' names.
-func findSharedNumber(stems []string) string {
+// findSharedDigits returns the digits with which all stems end. isWhole is true if no stem has a digit before them.
+func findSharedDigits(stems []string) (shared string, isWhole bool) {
 	getDigits := func(stem string) string { return stem[len(strings.TrimRight(stem, decimalDigits)):] }
-	shared, isWhole := getDigits(stems[0]), true
+	shared, isWhole = getDigits(stems[0]), true
 	for _, stem := range stems[1:] {
 		for isWhole = isWhole && getDigits(stem) == shared; !strings.HasSuffix(stem, shared); {
 			shared = shared[1:]
 		}
 	}
+	return shared, isWhole
+}
+
+// findSharedNumber returns the index of the files with stems, or "". Digits before it count as part of the variants' names.
+func findSharedNumber(stems []string) string {
+	shared, isWhole := findSharedDigits(stems)
 	isTime := len(shared) >= len(strconv.Itoa(minTimestampIndex)) // -hls_start_number_source
 	if !isWhole && !isTime && strings.HasSuffix(shared, "0") {    // The default start number, as in cam110 and cam210.
 		return shared[len(strings.TrimRight(shared, "0")):]
@@ -62,12 +68,43 @@ func findSharedNumber(stems []string) string {
 // describeVariants returns the variants of the files, without their names.
 func (g *firstFiles) describeVariants() (variants []metadata.EncoderRendition) {
 	for _, stem := range g.stems {
-		variants = append(variants, metadata.EncoderRendition{FilePrefix: strings.TrimSuffix(stem, findSharedNumber(g.stems))})
+		variants = append(variants, metadata.EncoderRendition{FilePrefix: strings.TrimSuffix(stem, findSharedNumber(g.stems)), FirstStem: stem})
 	}
 	if len(variants) > 0 {
 		variants[0].Rendition = g.declaration
 	}
 	return variants
+}
+
+// listFilePrefixes returns the FilePrefix of variant, and then each text that can precede ffmpeg's number in its first file.
+// out_010 and out_110 are either file 0 of out_01 and out_11, or file 10 of out_0 and out_1. Only later names show which.
+func listFilePrefixes(known []metadata.EncoderRendition, variant metadata.EncoderRendition) []string {
+	prefixes, stems := []string{variant.FilePrefix}, []string{variant.FirstStem}
+	for _, other := range known {
+		if other.FirstStem != "" {
+			stems = append(stems, other.FirstStem)
+		}
+	}
+	shared, _ := findSharedDigits(stems)
+	for digitCount := len(shared); digitCount > 0; digitCount-- {
+		prefixes = append(prefixes, variant.FirstStem[:len(variant.FirstStem)-digitCount])
+	}
+	return prefixes
+}
+
+// computeIndex returns the index of the file whose name has number after the FilePrefix of variant. With each prefix of
+// listFilePrefixes, the indexes count from that of the first file. isValid is false for a number below that file's.
+func computeIndex(known []metadata.EncoderRendition, variant metadata.EncoderRendition, number uint64) (index uint64, isValid bool) {
+	position := findRendition(known, variant.Name)
+	if position < 0 || known[position].FilePrefix == variant.FilePrefix {
+		return number, true
+	}
+	firstIndex, hasIndex := parseNumberAfter(known[position].FirstStem, known[position].FilePrefix)
+	firstNumber, hasNumber := parseNumberAfter(known[position].FirstStem, variant.FilePrefix)
+	if !hasIndex || !hasNumber || number < firstNumber {
+		return number, !hasIndex || !hasNumber
+	}
+	return firstIndex + number - firstNumber, true
 }
 
 // declareFirstFile takes an unlisted file that is about to be saved as the only variant.

@@ -1,0 +1,55 @@
+package hlsupload
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The variants out_01 and out_11 with the start number 0 have the same first files as out_0 and out_1 with 10.
+func TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant(t *testing.T) {
+	for _, prefixes := range [][2]string{
+		{"0", "1"}, {"out_0", "out_1"}, {"cam01", "cam11"}, {"720", "360"}, {"cam1", "cam10"}, {"cam10", "cam1"}, {"high", "low"},
+		{"2000x1010_", "2048x1024_"}, {"2048_1024_", "2000_1010_"}, {"20000101_", "20001201_"}, {"1500000000_", "1000000000_"},
+		{"v0-TIME-", "v1-TIME-"}, {"2048_1024-at-TIME-", "2000_1010-at-TIME-"},
+	} {
+		for _, startNumber := range []int{0, 1, 9, 10, 20, 90, 100, 1000} {
+			if err := matchRunNames(prefixes, startNumber); err != nil {
+				t.Errorf("prefixes %q, start number %d: %v", prefixes, startNumber, err)
+			}
+		}
+	}
+}
+
+// matchRunNames checks the rendition and the index of each file, and of the last entries of the final playlists.
+func matchRunNames(prefixes [2]string, startNumber int) error {
+	const fileCount = 120
+	formatName := func(variant, offset int) string {
+		createdAt := time.Date(2027, time.January, 31, 23, 59, 2*offset, 0, time.UTC).Format("20060102150405")
+		return fmt.Sprintf("%s%d.ts", strings.ReplaceAll(prefixes[variant], "TIME", createdAt), startNumber+offset)
+	}
+	r := &run{lastSaved: make(map[string]*file)}
+	known := describeFirstFiles([]string{formatName(0, 0), formatName(1, 0)}, 0)
+	if r.record.Renditions = known; len(known) != 2 {
+		return fmt.Errorf("variants = %+v, expected two", known)
+	}
+	_, firstIndex, _ := r.matchFileName(formatName(0, 0))
+	for offset := range fileCount {
+		for variant, expected := range known {
+			name, expectedIndex := formatName(variant, offset), firstIndex+uint64(offset)
+			if actual, index, _ := r.matchFileName(name); actual != expected || index != expectedIndex {
+				return fmt.Errorf("%s is file %d of %q, expected file %d of %q", name, index, actual.Name, expectedIndex, expected.Name)
+			}
+			r.lastSaved[expected.Name] = &file{fileName: fileName{index: expectedIndex}, rendition: expected.Name}
+			if offset < fileCount-1 {
+				continue
+			}
+			last := listing{fileName: parseFileName(name), playlist: prefixes[variant] + ".m3u8", sequence: uint64(startNumber + offset)}
+			if actual, index := last.describeVariant(known).Name, last.getIndex(known); actual != expected.Name || index != expectedIndex {
+				return fmt.Errorf("the entry %s is file %d of %q, expected file %d of %q", name, index, actual, expectedIndex, expected.Name)
+			}
+		}
+	}
+	return nil
+}
