@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // The variants out_01 and out_11 with the start number 0 have the same first files as out_0 and out_1 with 10.
@@ -20,6 +22,16 @@ func TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant(t *testing.T)
 			}
 		}
 	}
+}
+
+// timePattern takes the start of the time for the name's time of day.
+func TestDateLikeNameBeforeATimeIsMatched(t *testing.T) {
+	err := matchRunNames([2]string{"2048_1024-TIME-", "2000_1010-TIME-"}, 0)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // matchRunNames checks the rendition and the index of each file, and of the last entries of the final playlists.
