@@ -9,7 +9,6 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/retry"
-	"bitlark.example/bitlark/internal/timeouts"
 )
 
 // receiveResponse reads and closes a 200 or 204. If it is complete, the round ends.
@@ -83,10 +82,8 @@ type bodyReader struct {
 	number    uint64
 	rendition string
 
-	// lastMeasuredAt is the time of the latest read that report includes.
-	firstReadAt, lastMeasuredAt time.Duration
-	firstByteCount, byteCount   int
-	report                      api.TransferReport
+	firstReadAt               time.Duration
+	firstByteCount, byteCount int
 }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
@@ -98,24 +95,16 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	length, err := r.content.Read(buffer)
 	if length > 0 {
 		r.attempt.recordEvent(func(now time.Duration, id retry.AttemptID) {
-			r.recordRead(now, length)
-			r.attempt.viewer.lastTransfer = r.report
+			if r.byteCount == 0 {
+				r.firstReadAt, r.firstByteCount = now, length
+			}
+			r.byteCount += length
+			r.attempt.viewer.lastTransfer = r.measureTransfer(now)
 			r.keepReceivedBytes()
 			r.attempt.viewer.policy.RecordProgress(now, id)
 		})
 	}
 	return length, err
-}
-
-// recordRead ends the measurement before a gap of over timeouts.SilenceTimeout, as abandoning the response would.
-// Such a gap is an outage or a pause of this process, and does not measure the link's rate.
-func (r *bodyReader) recordRead(now time.Duration, length int) {
-	if r.byteCount == 0 {
-		r.firstReadAt, r.lastMeasuredAt, r.firstByteCount = now, now, length
-	}
-	if r.byteCount += length; now-r.lastMeasuredAt <= timeouts.SilenceTimeout {
-		r.lastMeasuredAt, r.report = now, r.measureTransfer(now)
-	}
 }
 
 // measureTransfer starts at the first read, because a body may wait at the server after its
