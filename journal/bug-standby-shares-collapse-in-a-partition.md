@@ -37,22 +37,24 @@ Without that fix, regions outside the shares stayed open, which probably explain
 A temporary log line recorded 108 refusals at servers. 107 came 3 to 6 s after the cut. In the third of them that was read, no admission hold was set and the repair rate was negligible, so those guesses were wrong.
 The answers `stale-replica` had the same cause: a full server gives that type to a viewer that a stale replica has redirected.
 
-**Fix.** The allowance follows the server's measured turnover: it is the rate that viewers have released, with a time constant of 4.5 s, which is three times the recent joins of a steady audience.
-It stays between 1 and 4% of the link. Each row is one run at 2.4 Gbit/s, without a violation.
+**Attempt (1a9cc554, undone).** The allowance followed the server's measured turnover: the rate that viewers have released, with a time constant of 4.5 s, which is three times the recent joins of a steady audience.
+It stayed between 1 and 4% of the link. Each row is one run at 2.4 Gbit/s, without a violation.
 
 | Build | Mean watch time | Refused joins | Join p99 |
 |---|---|---|---|
 | Constant 1% | 60 s | 97 of 935 | 5,584 ms |
 | Constant 1% | 600 s | 2 of 82 | 3,523 ms |
 | Constant 4% | 60 s | 2 of 935 | 1,434 ms |
-| **Measured turnover** | 60 s | 2 of 935 | 1,366 ms |
+| Measured turnover | 60 s | 2 of 935 | 1,366 ms |
 
 A constant 4% was not kept, because it would give every raid four times as much of the capacity that displaced viewers need.
 
-**Cost.** For some seconds after many departures, a raid can take that larger share. Simulated at scale 0.02, `peak-region-lost-in-raid` and `peak-region-cut-off` have the same joins, resumes and drops as before.
-Neither a raid during a surge nor the full size has run on real processes with the fix. The few remaining refusals were not traced.
+**Why it was undone.** A mass departure counted as turnover, so a raid could then take that larger share. Simulations of `peak-region-lost-in-raid` and `peak-region-cut-off` had shown no change.
+An independent, model-run test of admission ran real processes: 12 full servers, a departure of 30% of the largest audience, and then a region's kill during a raid.
+In five seeds, 138, 107, 77, 93 and 95 of 470 displaced viewers stayed unserved, against 94, 89, 74, 60 and 85 with the constant, and 6 without the raid. Admitted viewers precede joins, so the constant is back.
+A cap by the rate of joins before the surge was not built: a raid that starts before the fault raises that rate too.
 
-**Tests.** `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` fails without the fix. `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` checks both limits.
+**Tests.** `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` fails with the attempt. `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` is an expected failure.
 
 ## The offline answers of these runs were true
 

@@ -13,12 +13,9 @@ const (
 	// recent with the time constant surgeDecayTime.
 	surgeFactor    = 3
 	surgeDecayTime = 1500 * time.Millisecond
-	// Despite a surge, recent new viewers may have the rate that was released with the time constant releaseDecayTime.
-	// The joins of a steady audience are a third of that. It is at least minTurnoverPercent of the capacity, for a
-	// server with few departures, and at most maxTurnoverPercent, which keeps a raid out after a mass departure.
-	releaseDecayTime   = 3 * surgeDecayTime
-	minTurnoverPercent = 1
-	maxTurnoverPercent = 4
+	// Despite a surge, recent new viewers may have turnoverPercent of the capacity. That admits the ordinary joins,
+	// which are under a third of it, and keeps a raid out.
+	turnoverPercent = 1
 	// Above newReservedPercent, displaced viewers have taken most of their reserve, so others may be
 	// waiting at a directory node. That is assumed for displacedRetention after the last one asked.
 	displacedRetention = time.Minute
@@ -31,8 +28,6 @@ type displacedDemand struct {
 	recentBps, lastBps float64
 	// recentNewBps is the decayed rate of the new viewers that were admitted.
 	recentNewBps float64
-	// releasedBps is the decayed rate of the viewers that have left.
-	releasedBps float64
 	// hasAsked and wasRefused are the events since updatedAt.
 	hasAsked, wasRefused bool
 	updatedAt            time.Time
@@ -47,10 +42,9 @@ func (d *displacedDemand) recordRequest(bitrateBps int64, isAdmitted bool) {
 	}
 }
 
-// recordRelease measures the turnover, and keeps a token that moves back and forth between servers from looking like a surge.
+// recordRelease keeps a token that moves back and forth between servers from looking like a surge.
 func (d *displacedDemand) recordRelease(bitrateBps int64) {
 	d.recentBps = max(d.recentBps-float64(bitrateBps), 0)
-	d.releasedBps += float64(bitrateBps)
 }
 
 func (d *displacedDemand) isExclusive() bool {
@@ -64,8 +58,7 @@ func (b *Budget) getTurnoverBps(kind placement.ViewerKind) int64 {
 	if kind != placement.ViewerNew {
 		return 0
 	}
-	turnoverBps := min(max(int64(b.displaced.releasedBps), b.computeShare(minTurnoverPercent)), b.computeShare(maxTurnoverPercent))
-	return turnoverBps - int64(b.displaced.recentNewBps)
+	return b.computeShare(turnoverPercent) - int64(b.displaced.recentNewBps)
 }
 
 // UpdateDisplacedDemand advances the priority of displaced viewers to now. Call it at least twice a second.
@@ -77,12 +70,10 @@ func (b *Budget) UpdateDisplacedDemand(now time.Time) {
 	if d.wasRefused || (now.Sub(d.askedAt) < displacedRetention && b.getReservedBps() > b.computeShare(newReservedPercent)) {
 		d.exclusiveUntil = now.Add(placement.DisplacedPriorityDuration)
 	}
-	var elapsed time.Duration
-	if !d.updatedAt.IsZero() {
-		elapsed = now.Sub(d.updatedAt)
+	decay := timing.ComputeDecay(now.Sub(d.updatedAt), surgeDecayTime)
+	if d.updatedAt.IsZero() {
+		decay = 1
 	}
-	d.releasedBps *= timing.ComputeDecay(elapsed, releaseDecayTime)
-	decay := timing.ComputeDecay(elapsed, surgeDecayTime)
 	d.recentBps = d.recentBps * decay
 	d.lastBps = d.lastBps * decay
 	d.recentNewBps = d.recentNewBps * decay
