@@ -19,8 +19,16 @@ Denying every rise during a move would be simpler. It was not built, because a v
 
 Both scripts pass now. Tests: `TestResumeRisesOnlyWithTheCapacityOfANewViewer`, `TestMoveKeepsARenditionToWhichTheViewerHasRisenSinceTheReservation`.
 
+## The fix lowered a resume after a new broadcast
+
+The token has only an index. A later independent, model-run test removed the top rendition just before a resume at a full server, and a viewer of `high` got `low`.
+Now the previous rendition is that of `after_rendition` in the present list, or that of the index if it is higher, as after an incomplete body. If the list lacks the name, the request is admitted as it is.
+
+Signing the bitrate was proposed, and not built. It changes the token's format, and would lower a viewer whose rendition has a higher declared bitrate than at its last body.
+That script passes now. Tests: `TestResumeAtAFullServerFindsItsRenditionInTheListOfANewBroadcast`, `TestResumeAtAFullServerKeepsTheRenditionOfAnIncompleteBody`.
+
 ## What remains
 
 - An HLS player keeps its first token, so no server can tell whether its resume is a rise. Refusing every resume above the lowest rendition would lower admitted players instead. `TestPlayerResumeTakesNoReserveForARise` is an expected failure.
 - The 10 s in which a viewer can return to a higher rendition do not move with it.
-- The token has an index. If a new broadcast has reordered the renditions just before a resume on a full server, the viewer can get a lower one until a rise fits. That was not run.
+- A resume can take the reserve for its rise if it omits or falsifies `after` or `after_rendition`, or if a new broadcast has given its old index to a higher rendition.

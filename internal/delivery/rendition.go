@@ -40,9 +40,18 @@ func (s *Session) getSelector() string { return cmp.Or(s.servedRendition, s.Rend
 // deferRise selects the rendition of a displaced viewer's latest body if the request names a higher one of renditions, and reports
 // whether it has. The reserve for failures covers only the former, and followRendition then decides the rise.
 func (s *Session) deferRise(renditions segment.Renditions) (isDeferred bool) {
-	listed, previousIndex := renditions.ListRenditions(), int(s.claims.BodyRendition)-1
-	if s.kind != placement.ViewerDisplaced || s.after == 0 || s.servedRendition != "" || previousIndex < 0 || previousIndex >= len(listed) {
+	listed, bodyIndex := renditions.ListRenditions(), int(s.claims.BodyRendition)-1
+	if s.kind != placement.ViewerDisplaced || s.after == 0 || s.servedRendition != "" || bodyIndex < 0 {
 		return false
+	}
+	// The token's index may refer to the list of an earlier broadcast, and the name omits a body that is incomplete.
+	// With the higher of the two, the viewer is never lowered.
+	previousIndex, isListed := renditions.FindIndex(s.afterRendition)
+	if !isListed {
+		return false
+	}
+	if bodyIndex < len(listed) && listed[bodyIndex].BitrateBps > listed[previousIndex].BitrateBps {
+		previousIndex = bodyIndex
 	}
 	requestedIndex, _ := renditions.FindIndex(s.Rendition)
 	isDeferred = listed[previousIndex].BitrateBps < listed[requestedIndex].BitrateBps

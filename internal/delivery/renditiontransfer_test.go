@@ -3,6 +3,7 @@ package delivery
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,42 @@ func TestResumeRisesOnlyWithTheCapacityOfANewViewer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestResumeAtAFullServerFindsItsRenditionInTheListOfANewBroadcast(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierNames       []string
+		previous, expected string
+	}{
+		"index of a lower rendition": {[]string{"hd", "high", "low"}, "high", "high"},
+		"index beyond the list":      {[]string{"hd", "high", "low"}, "low", "low"},
+		"removed rendition":          {[]string{"hd", "medium"}, "medium", "high"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, f *fixture) {
+				b := f.startLadder()
+				b.declareRenditions(test.earlierNames...)
+				b.saveNumber()
+				link := b.receiveNext("http://b/v1/streams/ladder/live?rendition="+test.previous, test.previous)
+				b.declareRenditions("high", "low")
+				b.saveNumber()
+				f.fillServer("a")
+				result := f.expectStatus(setRendition(replaceServer(link, "a"), "high"), http.StatusOK)
+				if actual := result.Header().Get(api.HeaderRendition); actual != test.expected {
+					t.Errorf("rendition = %q, expected %q", actual, test.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestResumeAtAFullServerKeepsTheRenditionOfAnIncompleteBody(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		b := f.startLadder()
+		link := b.receiveNext("http://b/v1/streams/ladder/live?rendition=high", "high")
+		f.fillServer("a")
+		b.receiveNext(strings.Replace(replaceServer(link, "a"), "after_rendition=high", "after_rendition=low", 1), "high")
+	})
 }
 
 func TestMoveKeepsARenditionToWhichTheViewerHasRisenSinceTheReservation(t *testing.T) {
