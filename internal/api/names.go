@@ -52,8 +52,9 @@ const (
 	QueryHops = "hops"
 	// QueryStale marks the redirects that follow one with RedirectReasonStale.
 	QueryStale = "stale"
-	// StaleAtStandby is the value of QueryStale if the first such redirect answered a resume. Otherwise the value is 1.
-	StaleAtStandby = "2"
+	// StaleAtStandby is the value of QueryStale if the first such redirect answered a resume. Otherwise it is StaleAtOwnServer.
+	StaleAtOwnServer = "1"
+	StaleAtStandby   = "2"
 	// QueryNewest, with the value 1, asks for the newest segment above QueryAfter instead of the first one.
 	QueryNewest = "newest"
 	// QueryMaxStale is the time in seconds by which a first body may lag behind the request. Without it, a join is exact.

@@ -82,7 +82,7 @@ func (s *Session) needsEarlyRelease() bool {
 // redirectEarly returns a *Redirect for a viewer of needsEarlyRelease, or nil if it stays. Its proof is still valid, and
 // the sources may only be stalled, so the lack of a target or of budget is no reason for a refusal.
 func (s *Session) redirectEarly(ctx context.Context) error {
-	if s.Hops >= api.MaxHops || s.FollowsStale {
+	if s.Hops >= api.MaxHops || s.followsStale() {
 		return nil
 	}
 	request := s.newRouteRequest()

@@ -92,7 +92,7 @@ func (s *Session) completeMove() error {
 // since. The source still has the slot, whereas a partition may have begun here after the reservation, and other servers may be full.
 func (s *Session) returnMovedViewer() error {
 	// With the source's own token, the viewer has not been sent here, and resumes because the source has failed.
-	if s.slot == nil || s.claims.Server != s.service.options.Self.ID || s.FollowsStale || s.Hops >= api.MaxHops {
+	if s.slot == nil || s.claims.Server != s.service.options.Self.ID || s.followsStale() || s.Hops >= api.MaxHops {
 		return nil
 	}
 	var source cluster.NodeID
@@ -103,7 +103,7 @@ func (s *Session) returnMovedViewer() error {
 // reverseCompletedMove returns a *Redirect to the source of the viewer's planned move, at most once, if the replica has had no proof
 // since the viewer's arrival. This server may then have answered it from inside a partition, so that the source still has its slot.
 func (s *Session) reverseCompletedMove() error {
-	if s.slot == nil || s.FollowsStale || s.Hops >= api.MaxHops {
+	if s.slot == nil || s.followsStale() || s.Hops >= api.MaxHops {
 		return nil
 	}
 	var arrival departure

@@ -33,7 +33,7 @@ func (s *Session) admitViewer(ctx context.Context) error {
 		return causeStale
 	}
 	// A partitioned server chooses its target without a lookup, so that is an entry server too.
-	if isEntry := s.Hops == 0 || s.Hops == 1 && s.FollowsStale; isEntry &&
+	if isEntry := s.Hops == 0 || s.Hops == 1 && s.followsStale(); isEntry &&
 		(!hasReplica || s.kind == placement.ViewerNew && (service.isInReserve() || service.isSlow())) {
 		if redirect := s.routeEntry(ctx); redirect != nil {
 			return redirect

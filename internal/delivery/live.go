@@ -98,7 +98,7 @@ func (p *poll) writeFailure(ctx context.Context, writer http.ResponseWriter, err
 	}
 	query.Token = redirect.Token
 	query.Hops = redirect.Hops
-	query.FollowsStale, query.followsStandby = redirect.FollowsStale, p.isResume() && !p.isReleasedByOwnServer()
+	query.StaleOrigin = redirect.StaleOrigin
 	if query.Region == "" && redirect.Target.Region != s.options.Self.Region {
 		query.Region = s.options.Self.Region
 	}

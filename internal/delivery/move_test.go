@@ -83,7 +83,7 @@ func TestPlayerThatTheTargetOfItsMoveSendsBackIsServed(t *testing.T) {
 			if returnCount == maxReturnCount { // A client that always returns must not block a drain.
 				f.expectViewerCounts(0, 1, 0)
 			}
-			if again := openSession(SessionRequest{Token: move.Token, Hops: 1, FollowsStale: true}); again != nil && again.Moved {
+			if again := openSession(SessionRequest{Token: move.Token, Hops: 1, StaleOrigin: StaleAtOwnServer}); again != nil && again.Moved {
 				t.Fatalf("return %d is moved to %s again, expected a session or a counted redirect", returnCount, again.Target.ID)
 			}
 		}
@@ -95,7 +95,7 @@ func TestPlayerThatKeepsTheURLOfARedirectIsMoved(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		_, signed := f.requestAsPlayer("")
 		source, httpRequest := f.servers["a"], httptest.NewRequest(http.MethodGet, "/", nil)
-		reload := SessionRequest{Stream: testStream, Policy: playerPolicy, Token: signed, Hops: 1, FollowsStale: true}
+		reload := SessionRequest{Stream: testStream, Policy: playerPolicy, Token: signed, Hops: 1, StaleOrigin: StaleAtOwnServer}
 		session, err := source.OpenSession(httpRequest, reload)
 		if err != nil {
 			t.Fatal(err)
@@ -106,7 +106,7 @@ func TestPlayerThatKeepsTheURLOfARedirectIsMoved(t *testing.T) {
 		source.options.Hub.SetDraining(testStream, true)
 		time.Sleep(2 * maintenanceInterval)
 		_, err = source.OpenSession(httpRequest, reload)
-		if redirect, _ := errors.AsType[*Redirect](err); redirect == nil || !redirect.Moved || redirect.FollowsStale {
+		if redirect, _ := errors.AsType[*Redirect](err); redirect == nil || !redirect.Moved || redirect.StaleOrigin != StaleNowhere {
 			t.Fatalf("reload = %+v, %v; expected a move that follows no stale replica", redirect, err)
 		}
 		f.expectViewerCounts(1, 1, 0)

@@ -69,8 +69,8 @@ func (s *Session) leavePartition(reason cause) *Redirect {
 	isAffected := reason == causeStale || reason == causeFull && !s.hasSlot && detected == partitionServer
 	if detected != partitionNone && isAffected && s.Hops < api.MaxHops {
 		// After another stale server, the partition is probably larger than this one.
-		standby := s.selectStandby(detected == partitionRegion || s.FollowsStale)
-		if leadsBack := s.FollowsStale && standby.ID == s.claims.Server; standby.ID != "" && !leadsBack {
+		standby := s.selectStandby(detected == partitionRegion || s.followsStale())
+		if leadsBack := s.followsStale() && standby.ID == s.claims.Server; standby.ID != "" && !leadsBack {
 			return s.newRedirect(standby, api.RedirectReasonStale)
 		}
 	}

@@ -146,7 +146,7 @@ func (s *Session) getReplicaDeadline() time.Time {
 	case s.service.options.IsSaturated():
 	case s.isResume() && s.after > 0 && !s.isReleasedByOwnServer():
 		preferredWait := s.preferredWait
-		if s.FollowsStale { // The redirected request repeats its header, although the standby has used a part of that time.
+		if s.followsStale() { // The redirected request repeats its header, although the standby has used a part of that time.
 			preferredWait -= timeouts.ResumeAllowance
 		}
 		return s.receivedAt.Add(min(max(preferredWait, timeouts.ResumeAllowance-timeouts.PathAllowance), timeouts.HoldTime))
@@ -157,7 +157,7 @@ func (s *Session) getReplicaDeadline() time.Time {
 }
 
 // isReleasedByOwnServer reports whether the viewer's own stale server has redirected it, so that it has spent no time on a timeout.
-func (s *Session) isReleasedByOwnServer() bool { return s.FollowsStale && !s.followsStandby }
+func (s *Session) isReleasedByOwnServer() bool { return s.StaleOrigin == StaleAtOwnServer }
 
 // waitForChange waits for a channel of the replica until deadline. Called after deadline, it returns causeStale.
 func (s *Session) waitForChange(ctx context.Context, changed <-chan struct{}, deadline time.Time) error {

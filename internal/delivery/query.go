@@ -13,6 +13,30 @@ import (
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
+// StaleOrigin tells whether a stale replica has redirected a request, and which.
+type StaleOrigin uint8
+
+// The values of StaleOrigin.
+const (
+	StaleNowhere StaleOrigin = iota
+	StaleAtOwnServer
+	// StaleAtStandby is a stale replica at the target of a resume.
+	StaleAtStandby
+)
+
+// ParseStaleOrigin returns the StaleOrigin of a request that has api.QueryStale with value.
+func ParseStaleOrigin(value string) StaleOrigin {
+	if value == api.StaleAtStandby {
+		return StaleAtStandby
+	}
+	return StaleAtOwnServer
+}
+
+// FormatQueryValue returns the value of api.QueryStale, or "" for StaleNowhere.
+func (o StaleOrigin) FormatQueryValue() string {
+	return [...]string{StaleAtOwnServer: api.StaleAtOwnServer, StaleAtStandby: api.StaleAtStandby}[o]
+}
+
 // SessionRequest is the viewer's part of one HTTP request.
 type SessionRequest struct {
 	// Stream is a validated name.
@@ -25,10 +49,8 @@ type SessionRequest struct {
 	Region string
 	// Hops is the Hops of the Redirect that led here, or 0.
 	Hops int
-	// FollowsStale is true if the first of those redirects came from a stale replica.
-	FollowsStale bool
-	// followsStandby is true if that replica was the target of a resume, and not the viewer's own server.
-	followsStandby bool
+	// StaleOrigin is that of the same Redirect.
+	StaleOrigin StaleOrigin
 	// Policy is that of the request's protocol.
 	Policy ClientPolicy
 	// NeedsLiveBroadcast is true for a player's request to which the window of an ended broadcast is no answer.
@@ -47,6 +69,8 @@ type SessionRequest struct {
 	// signature is opaque here. The node checks it before the request reaches this package.
 	signature string
 }
+
+func (q *SessionRequest) followsStale() bool { return q.StaleOrigin != StaleNowhere }
 
 // parseLiveQuery allocates nothing for a usual request, unlike url.ParseQuery.
 func parseLiveQuery(request *http.Request) (query SessionRequest, err error) {
@@ -67,7 +91,9 @@ func parseLiveQuery(request *http.Request) (query SessionRequest, err error) {
 			return SessionRequest{}, err
 		}
 	}
-	query.FollowsStale = query.FollowsStale && query.Hops > 0
+	if query.Hops == 0 {
+		query.StaleOrigin = StaleNowhere
+	}
 	query.parts.mayEndEarly = query.parts.mayEndEarly && query.parts.isEnabled
 	return query, nil
 }
@@ -92,7 +118,7 @@ func (q *SessionRequest) setParameter(name, value string) (err error) {
 		hops, err = parseCount(name, value, 8)
 		q.Hops = int(hops)
 	case api.QueryStale:
-		q.FollowsStale, q.followsStandby = true, value == api.StaleAtStandby
+		q.StaleOrigin = ParseStaleOrigin(value)
 	case api.QueryNewest:
 		q.skipsBacklog = value == "1"
 	case api.QueryMaxStale:
@@ -173,10 +199,8 @@ func (q SessionRequest) appendURL(buffer []byte, baseURL string) []byte {
 	if q.signature != "" {
 		appendParameter(api.QuerySignature, url.QueryEscape(q.signature))
 	}
-	if q.Hops > 0 && q.FollowsStale && q.followsStandby {
-		appendParameter(api.QueryStale, api.StaleAtStandby)
-	} else if q.Hops > 0 && q.FollowsStale {
-		appendParameter(api.QueryStale, "1")
+	if q.Hops > 0 && q.followsStale() {
+		appendParameter(api.QueryStale, q.StaleOrigin.FormatQueryValue())
 	}
 	if q.Hops > 0 {
 		appendParameter(api.QueryHops, strconv.Itoa(q.Hops))

@@ -23,10 +23,10 @@ const maxRetryJitter = 3 * time.Second
 type Redirect struct {
 	// Target is a server, or a directory node of another region.
 	Target cluster.Member
-	// Token, Hops and FollowsStale belong in the request to Target. Token is "" for a new viewer.
-	Token        string
-	Hops         int
-	FollowsStale bool
+	// Token, Hops and StaleOrigin belong in the request to Target. Token is "" for a new viewer.
+	Token       string
+	Hops        int
+	StaleOrigin StaleOrigin
 	// Moved is true if Target already has the viewer's slot.
 	Moved bool
 	// Reason is the value of api.HeaderRedirectReason.
@@ -56,7 +56,7 @@ func (s *Session) newRefusal(reason cause) *api.Problem {
 	case causeStale:
 		problemType, detail = api.ProblemStaleReplica, "cannot prove that it has the newest segment of stream "+s.Stream
 	}
-	if s.FollowsStale && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
+	if s.followsStale() && reason != causeStale { // The viewer still has its slot, and needs no capacity once that replica recovers.
 		problemType, detail = api.ProblemStaleReplica, detail+", and the viewer's own server has no recent freshness proof"
 	}
 	return api.NewProblem(http.StatusServiceUnavailable, problemType, "server %s %s", s.service.options.Self.ID, detail)
@@ -90,7 +90,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 	// A resume that has waited here has no time for the same wait elsewhere.
 	hasTime := ctx.Err() == nil && !s.hasSpentLookupTime && (!s.isResume() || time.Since(s.receivedAt) < timeouts.ResumeAllowance/2)
 	// A second stale replica indicates a cause that all servers share. So does CPU saturation, which handshakes would prolong.
-	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.FollowsStale && !isSaturated)
+	mayRedirect := s.Hops < api.MaxHops && hasTime && (reason != causeStale || !s.followsStale() && !isSaturated)
 	// Before a displaced viewer is refused, the directory node stops the admission of new viewers.
 	// It also knows whether a stream without a replica here is offline.
 	isHeld := reason == causeFull && request.Kind == placement.ViewerDisplaced
@@ -104,7 +104,7 @@ func (s *Session) redirectOrRefuse(ctx context.Context, err error) error {
 			return s.newOfflineProblem()
 		}
 	}
-	if leadsBack := s.FollowsStale && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
+	if leadsBack := s.followsStale() && target.ID == s.claims.Server; mayRedirect && target.ID != "" && !leadsBack {
 		return s.newRedirect(target, string(reason))
 	}
 	if mayRedirect && reason == causeStale { // A partition may have become evident during the lookup.
@@ -184,7 +184,12 @@ func (s *Service) routeViewer(
 func (s *Session) newRedirect(target cluster.Member, reason string) *Redirect {
 	s.service.metrics.redirects.WithLabelValues(reason).Inc()
 	redirect := &Redirect{Target: target, Token: s.Token, Hops: s.Hops + 1, Reason: reason}
-	redirect.FollowsStale = s.FollowsStale || reason == api.RedirectReasonStale
+	if s.followsStale() || reason == api.RedirectReasonStale {
+		redirect.StaleOrigin = StaleAtOwnServer
+		if s.isResume() && !s.isReleasedByOwnServer() {
+			redirect.StaleOrigin = StaleAtStandby
+		}
+	}
 	if s.slot != nil && reason == api.RedirectReasonStale {
 		s.slot.mayBeAhead.Store(true)
 	}

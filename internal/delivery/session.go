@@ -138,7 +138,7 @@ func (s *Session) beginRequest(attached *slot) {
 		attached.lease.BeginReservation()
 	} else {
 		if s.Policy.KeepsToken && s.Token != "" && s.Token == attached.departure.arrivalToken {
-			s.Hops, s.FollowsStale = 0, false
+			s.Hops, s.StaleOrigin = 0, StaleNowhere
 		}
 		requestGap := s.computeRequestGap(attached.lease.GetIdleSince())
 		s.holdReduction, s.bypassesQueue = s.computeHoldReduction(requestGap), s.updateQueueBypass(attached, requestGap)

@@ -115,10 +115,14 @@ func parseQueryNumber(query url.Values, name string, bitSize int) (number uint64
 // newSessionRequest takes a missing or malformed hop count in query as 0.
 func newSessionRequest(stream, signedToken, region string, query url.Values) delivery.SessionRequest {
 	hops := parseQueryNumber(query, api.QueryHops, 8)
-	return delivery.SessionRequest{
-		Stream: stream, Token: signedToken, Region: region, Hops: int(hops), FollowsStale: hops > 0 && query.Has(api.QueryStale),
+	request := delivery.SessionRequest{
+		Stream: stream, Token: signedToken, Region: region, Hops: int(hops),
 		Policy: delivery.ClientPolicy{KeepsToken: true, NamesContent: true, NeedsPredecessors: true},
 	}
+	if hops > 0 && query.Has(api.QueryStale) {
+		request.StaleOrigin = delivery.ParseStaleOrigin(query.Get(api.QueryStale))
+	}
+	return request
 }
 
 // buildRedirectURL returns the URL of path at the target of redirect. It modifies query.
@@ -134,8 +138,8 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 	if !redirect.Moved || resource == resourceEntry {
 		// A player keeps the session URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
-		if redirect.FollowsStale {
-			query.Set(api.QueryStale, "1")
+		if redirect.StaleOrigin != delivery.StaleNowhere {
+			query.Set(api.QueryStale, redirect.StaleOrigin.FormatQueryValue())
 		}
 	}
 	if redirect.Token != "" && (resource == resourceEntry || redirect.Target.Role == cluster.RoleDirectory) {

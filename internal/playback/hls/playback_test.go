@@ -270,7 +270,8 @@ func TestRedirectForms(t *testing.T) {
 		{f.buildPath(7, playlistFile) + "?hops=2", move, 301, "http://east-1/hls/show/s/T/7/east/media.m3u8"},
 		{f.buildPath(7, "9.ts"), move, 307, "http://east-1/hls/show/s/T/7/east/9.ts"},
 		{f.buildPath(7, playlistFile), &delivery.Redirect{Target: f.members[5], Token: "T", Hops: 1}, 307, "http://east-directory/hls/show/s/T/7/east/media.m3u8?hops=1&token=T"},
-		{f.buildPath(7, "9.ts"), &delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, FollowsStale: true}, 307, "http://east-1/hls/show/s/T/7/east/9.ts?hops=1&stale=1"},
+		{f.buildPath(7, "9.ts"), &delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, StaleOrigin: delivery.StaleAtOwnServer}, 307, "http://east-1/hls/show/s/T/7/east/9.ts?hops=1&stale=1"},
+		{f.buildPath(7, "9.ts"), &delivery.Redirect{Target: f.members[1], Token: "T", Hops: 1, StaleOrigin: delivery.StaleAtStandby}, 307, "http://east-1/hls/show/s/T/7/east/9.ts?hops=1&stale=2"},
 		{"/hls/show/index.m3u8?token=S", move, 307, "http://east-1/hls/show/index.m3u8?hops=1&token=T"},
 		{"/hls/show/index.m3u8?region=west", &delivery.Redirect{Target: f.members[4], Hops: 2}, 307, "http://west-0/hls/show/index.m3u8?hops=2&region=west"},
 	} {
