@@ -368,7 +368,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
 - [bug-paused-holder-reuses-numbers-after-a-rollback](bug-paused-holder-reuses-numbers-after-a-rollback.md): A paused holder reused numbers after an undetected rollback
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
-- [bug-paused-viewer-reports-a-slow-link](bug-paused-viewer-reports-a-slow-link.md): A paused Go viewer reported a slow link
+- [bug-paused-viewer-reports-a-slow-link](bug-paused-viewer-reports-a-slow-link.md): A paused Go viewer reports a slow link (open)
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
 - [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves

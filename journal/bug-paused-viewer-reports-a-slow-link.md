@@ -7,7 +7,7 @@
 
 **Attempt (a6bd7a09, undone).** The measurement of a body ended before a gap of over 2.9 s between two reads, as it does if the timeout wins. Then 0 of 12 were refused.
 But an independent, model-run test of the clients showed that a link can have such gaps too. With a burst every 3.3 s at 60% of the bitrate, 11 of 62 deliveries took over 6 s, and none was refused.
-Before the attempt it was 0 of 90, with 29 refusals. A late segment without a refusal is worse than a needless refusal after a pause of over 5 s.
+Before the attempt it was 0 of 90, with 29 refusals, and after the undoing 1 of 85, with 31. A late segment without a refusal is worse than a needless refusal after a pause of over 5 s.
 
 **Wrong guess.** The first three runs had no refusal, and the fix was nearly dropped.
 

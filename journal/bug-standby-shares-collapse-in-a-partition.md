@@ -51,7 +51,7 @@ A constant 4% was not kept, because it would give every raid four times as much 
 
 **Why it was undone.** A mass departure counted as turnover, so a raid could then take that larger share. Simulations of `peak-region-lost-in-raid` and `peak-region-cut-off` had shown no change.
 An independent, model-run test of admission ran real processes: 12 full servers, a departure of 30% of the largest audience, and then a region's kill during a raid.
-In five seeds, 138, 107, 77, 93 and 95 of 470 displaced viewers stayed unserved, against 94, 89, 74, 60 and 85 with the constant, and 6 without the raid. Admitted viewers precede joins, so the constant is back.
+In five seeds, 138, 107, 77, 93 and 95 of 470 displaced viewers stayed unserved, against 94, 89, 74, 60 and 85 with the constant, and 6 without the raid. Admitted viewers precede joins, so the constant is back. Seed 1 then left 91.
 A cap by the rate of joins before the surge was not built: a raid that starts before the fault raises that rate too.
 
 **Tests.** `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` fails with the attempt. `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` is an expected failure.
