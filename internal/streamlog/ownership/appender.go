@@ -36,12 +36,11 @@ type appender struct {
 	stream *stream
 
 	// pending is the only entry that is being saved. Each epoch resets it and the next four fields.
-	pending   *unsavedEntry
-	observers observerCache
-	appendLag appendLag
-	saveTimes saveTimes
-	// urgentJumpPosition is 0 unless the renewal of the reservation needs a jump. See isRenewalJumpUrgent.
-	urgentJumpPosition uint64
+	pending     *unsavedEntry
+	observers   observerCache
+	appendLag   appendLag
+	saveTimes   saveTimes
+	renewalJump renewalJump
 
 	// enteredAt is when this server last became a holder of an epoch.
 	enteredAt time.Time
@@ -60,7 +59,7 @@ type appender struct {
 // leaveEpoch returns the entry that was in flight, or nil.
 func (a *appender) leaveEpoch() (pending *unsavedEntry) {
 	pending, a.pending, a.observers, a.appendLag, a.saveTimes = a.pending, nil, observerCache{}, appendLag{}, saveTimes{}
-	a.urgentJumpPosition = 0
+	a.renewalJump = renewalJump{}
 	if a.stream.role == roleNone {
 		clear(a.published[:])
 	}

@@ -54,6 +54,7 @@ func TestLaggingRenditionDelaysTheJumpOfARenewalAndNoUpload(t *testing.T) {
 	for _, hasOutage := range []bool{false, true} {
 		p := startRenditionPublisher(t, 2*time.Second)
 		minNumber := p.sim.raiseColdStartMinimum()
+		p.sim.record.Store.ColdStartSeenAt = p.sim.now.Add(-time.Minute) // The jump waits only for the renditions.
 		for index := uint64(1); index < indexCount+lag; index++ {
 			if index < indexCount {
 				p.requireSave("x", index)

@@ -16,9 +16,19 @@ const (
 	// which keeps that assumption.
 	maxPartReservedCount = 2_000_000
 	partReservationDelay = 10 * time.Second
-	// The last 1/urgentJumpDivisor of a reservation, about 20 minutes of uploads, suffices to close all pending numbers.
-	urgentJumpDivisor = 128
+	// The last 1/finalJumpDivisor of a reservation, about 20 minutes of uploads, suffices to close all pending numbers.
+	finalJumpDivisor = 128
+	// renewalJumpDelay follows each cold start. A metadata store in a crash loop could stop between the jump's seal and its swap.
+	renewalJumpDelay = time.Minute
 )
+
+// renewalJump has the positions from which the owner begins no number before the jump that renews its reservation.
+// It is zero unless that jump is needed.
+type renewalJump struct {
+	// urgentPosition applies only while the metadata store can take the jump. The later positions are for an outage.
+	urgentPosition uint64
+	finalPosition  uint64
+}
 
 // canUpdateBroadcast reports whether this server has saved a segment in its epoch, and may swap the record within that epoch.
 func (a *appender) canUpdateBroadcast() bool {
@@ -30,6 +40,9 @@ func (a *appender) canUpdateBroadcast() bool {
 // extendReservedLimit reserves positions long before the owner needs them.
 func (a *appender) extendReservedLimit() {
 	s := a.stream
+	if a.hasReachedUrgentPosition() {
+		s.access.ensureRecentRecord()
+	}
 	if !a.canUpdateBroadcast() {
 		return
 	}
@@ -39,11 +52,12 @@ func (a *appender) extendReservedLimit() {
 		limit = maxPartReservedCount
 	}
 	next, count := s.getNextPosition(), min(countReservedPositions(getUploadDuration(tail)/time.Duration(renditionCount)), limit)
-	if !isReservationDue(s.record, next, count) || s.isJumpDeferred() || a.urgentJumpPosition != 0 {
+	if !isReservationDue(s.record, next, count) || s.isJumpDeferred() || a.needsRenewalJump() {
 		return
 	}
 	if s.getNextNumber() <= s.record.Store.ColdStartMinimum {
-		a.urgentJumpPosition = max(s.record.ReservedLimit, next+count/urgentJumpDivisor) - count/urgentJumpDivisor
+		finalPosition := max(s.record.ReservedLimit, next+count/finalJumpDivisor) - count/finalJumpDivisor
+		a.renewalJump = renewalJump{urgentPosition: next + (finalPosition-next)/2, finalPosition: finalPosition}
 		return
 	}
 	extended := s.record
@@ -52,16 +66,28 @@ func (a *appender) extendReservedLimit() {
 	s.access.updateRecord(extended)
 }
 
+func (a *appender) needsRenewalJump() bool { return a.renewalJump != renewalJump{} }
+
+func (a *appender) hasReachedUrgentPosition() bool {
+	return a.needsRenewalJump() && a.stream.getNextPosition() >= a.renewalJump.urgentPosition
+}
+
 // isRenewalJumpDue reports whether the owner must jump above the cold-start minimum to renew its reservation, and would abandon no number.
 // Saves continue until the seal, so the jump waits for a moment without an open segment at which the metadata store answers.
 func (a *appender) isRenewalJumpDue() bool {
 	s := a.stream
-	return a.urgentJumpPosition != 0 && a.pending == nil && (!s.hasOpenSegment() || s.getNextPosition() > s.record.ReservedLimit)
+	return a.needsRenewalJump() && a.pending == nil && (!s.hasOpenSegment() || s.getNextPosition() > s.record.ReservedLimit) &&
+		(s.node.now.Sub(s.record.Store.ColdStartSeenAt) >= renewalJumpDelay || a.isRenewalJumpUrgent())
 }
 
 // isRenewalJumpUrgent reports whether the reservation ends too soon to wait for such a moment. The owner then begins no number.
 func (a *appender) isRenewalJumpUrgent() bool {
-	return a.urgentJumpPosition != 0 && a.stream.getNextPosition() >= a.urgentJumpPosition
+	s := a.stream
+	if !a.hasReachedUrgentPosition() {
+		return false
+	}
+	isStoreWritable := s.node.now.Sub(s.access.answeredAt) <= confirmationLifetime && !s.record.Store.IsReadOnly
+	return isStoreWritable || s.getNextPosition() >= a.renewalJump.finalPosition
 }
 
 // isReservationDue reports whether record reserves less than half of count positions from nextPosition.

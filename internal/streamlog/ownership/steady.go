@@ -45,5 +45,5 @@ func (co *coordinator) mayNeedMaintenance() bool {
 	s := co.stream
 	return s.role == roleOwner && (co.advancedRoster != s.node.membership.GetRoster() || !s.node.now.Before(co.rebalanceAt) ||
 		!co.votersDueAt.IsZero() || s.record.PreviousForcedFailoverQuorum > 0 || s.record.Store.IsReadOnly || s.appender.isRenewalJumpDue() ||
-		s.node.now.Sub(s.appender.enteredAt) <= partReservationDelay+expiryScanInterval)
+		s.appender.hasReachedUrgentPosition() || s.node.now.Sub(s.appender.enteredAt) <= partReservationDelay+expiryScanInterval)
 }
