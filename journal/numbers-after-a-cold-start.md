@@ -9,8 +9,8 @@ A number below the cold-start minimum is begun only within the reservation from 
 A lost sealed epoch needed the seal of one of them, and a lost forced failover of a running broadcast began above that reservation. That of an ended broadcast continues at the tail, so a broadcast's start jumps.
 Every other grant jumps too. `ownership/coldstart.go` has the rule.
 
-Such a pair may use the whole reservation, so it saves as usual when the renewal is due. It jumps at a moment without an open segment at which etcd answers.
-Only in the last 1/128 of the reservation does it begin no number, and close the pending ones as usual, to produce that moment.
+Such a pair may use the whole reservation, so it saves as usual when the renewal is due. From a minute after the cold start, it jumps at a moment without an open segment at which etcd answers.
+If it finds none in half of the remaining positions, it begins no number, and closes the pending ones as usual, to produce that moment. While etcd is silent or full, it does so only in the last 1/128 of the reservation.
 
 For any other pair, an open segment defers the jump. The record has the `DeferredMinimum`, the owner saves only uploads that continue the segment, and an epoch with the reason `cold-start` follows.
 The owner closes nothing early meanwhile, because the lost epoch may have saved more parts. If the publisher skips ahead, the segment is abandoned.
@@ -49,6 +49,36 @@ The same scripts now show no reused number, 22 acknowledgements in the last 22 s
 Seed 347 of `TestColdStartSchedules` found that the fix's first version lacked a condition in `isSteady`.
 A forced failover could instead begin above the reservation after an end too. That would add a jump to clusters that never had a cold start.
 
+## Two regressions of the renewal's jump
+
+An independent, model-run test of etcd outages found both on processes. The code before that jump passes both cases.
+
+**A crash loop of etcd stopped broadcasts,** although no holder failed. With 20 broadcasts of parts whose renewals were due, and a round trip of 120 ms, etcd was down for 8 s, ran for 2 to 2.5 s, and stopped for 20 s.
+In three runs, 5, 6 and 9 broadcasts saved nothing in the second outage. The owners sealed at the first boundary after etcd's return, and `ensureRecentRecord` accepts an answer that is 1 s old,
+so they sealed 0.5 s and more after etcd had stopped, with about 99,000 positions left. Each further cold start within 10 s of a jump caused another jump.
+
+The jump now waits until the last cold start is a minute old, unless it is urgent. In three alternating runs of that case, 1, 2 and 3 broadcasts stopped before the fix, and none after it.
+Four restarts in a row caused at most one jump in each of seven broadcasts, with no refusal. `TestBroadcastOutlastsAnOutageSoonAfterAColdStart` and `TestRenewalJumpFollowsTheLastColdStartOfACrashLoop` are the tests.
+
+**A reservation ran down if the jump found no moment.** The renditions are never level, or the backup's round trip exceeds about half a part, so that each part cancels the transition before the backup answers.
+There was no jump with parts of 0.4 s at 220 ms, or of 0.2 s at 120 ms. The jump was forced only in the last 1/128, so the tolerated outage fell linearly to 0.
+With lagging renditions, a late outage stopped the broadcast after 39 of 200 indexes of 60 s.
+
+The jump is now forced after half of the positions that were left when it became due, if etcd has answered in the last 3 s and is not full. On processes, with an uploader for each rendition, all 200 indexes were saved.
+So were those of an outage that began before that position, without a wait. `TestLaggingRenditionsOutlastALateOutage` and `TestRenewalJumpBlocksNoUploadWhileTheMetadataStoreCannotTakeIt` are the tests.
+The first one's publisher used to send the lagging rendition only after the leading one's answer, and so forbade the wait of any forced jump. It now allows one wait before the outage, and none in it.
+
+| Option, by reasoning | Why it lost |
+|---|---|
+| Force the jump in the last quarter of the new reservation's size | That exceeds the first reservation of short parts, so their renditions would wait 10 s after the start |
+| Suspend the wait while `isMetadataFailing` | Without a moment for the jump nothing need read the record, so an outage would first block uploads. A full etcd does not fail reads |
+| Store the `DeferredMinimum` again | It brings back the worse bugs above |
+
+**The cost** is that the forced jump comes earlier: at index 2,153 instead of 2,859 in that run. A single uploader that sends a lagging rendition only after the leading one's answer gets one 503 there,
+and loses one upload of the lagging rendition. It did so at the later index too.
+
+The schedules rarely reach a renewal. With reservations of 24 and 40 positions, 400 seeds of each of the three kinds with cold starts passed too, and so did 400 with cold starts that were a minute old.
+
 ## Tests
 
 The model of two histories has 10,846 states without a reused number, and finds one without each of its seven rules. `TestLostForcedFailoverSchedules` isolates both holders, of a running or an ended broadcast. `TestLostTakeoverSchedules` runs the product through a pause or partition and a rollback:
@@ -71,31 +101,41 @@ Four jumped, and their slowest part took 0.4 to 1.4 s. Before, none jumped, and 
 ## What remains
 
 **The number that was open or in flight** can get two contents if the lost epoch gave it anything but the publisher's same uploads: an early close, a gap, or another upload after a skip.
-It also needs the survivor to have or receive the upload that the lost epoch went without. `TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart` is the expected failure.
-The lost epoch cannot know that it will be lost, and the survivor cannot tell it from a crash. So a fix must give up one of two things in an ordinary crash: the early close of an inherited segment,
-or the survivor's open segment together with an entry that its backup may have delivered.
+It also needs the survivor to have or receive the upload that the lost epoch went without.
+`TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart` and `TestSegmentThatALostEpochHasClosedEarlyGetsNoPartThatWasInFlight` are the expected failures.
+
+No rule keeps all promises here. An owner has sent the entry E to its backup, and gets no answer. Consider three runs:
+
+1. The backup stores and delivers E. Its host then fails for good, which also causes a cold start, as that of an external etcd's leader does.
+2. The owner has crashed, and E is lost. The backup takes over, and the publisher gives up on E and skips ahead.
+3. The owner is only cut off, and the backup's side runs as in 2. That side is then lost, and etcd starts from a copy from before the takeover.
+
+The owner has the same inputs in 1 and 3. In 1, E is on two servers and one has crashed, so the owner must serve E under its number. The backup's side has the same inputs in 2 and 3.
+In 2, it must close an open segment with its saved parts, and continue the numbers without a gap. So in 3, E's number has two contents.
+A fix must give up the window in run 1, or the early close and the consecutive numbers in run 2, which is a failover without any fault of etcd.
+
+Three fixes were built and run in the simulation. None was kept, because each loses media in a single crash, while the bug needs a partition, the loss of servers and an undetected rollback.
+
+| Attempt | Later part | Part in flight | What it broke |
+|---|---|---|---|
+| The survivor of a cold start abandons its open segment | Fixed | Two contents | The open segment was lost in 4 of 4 crashes of a holder with a cold start, and its later parts were not saved |
+| It also drops its entry in flight | Fixed | Fixed | The same. Seed 10 of `TestColdStartSchedules`, without a rollback, delivers segment 12 and then proves that 11 is the newest |
+| Each replacement of a holder abandons the open segment and skips a number | Fixed | Fixed | The same 4 of 4. A failover between segments left a gap too |
+
+The third could be narrowed to takeovers whose next entry is not the publisher's next upload, if an owner also announced each skip and early close in an earlier entry. That was not built.
+It would still abandon the segment of a publisher that fails together with its owner.
 
 **A deferred jump needs etcd.** If a holder fails around a cold start, and etcd stops again before the open segment ends, the broadcast waits for etcd. A lost epoch may have any later number of the reservation,
 and only a new record can grant others. `TestBroadcastOutlastsAMetadataOutageThatBeginsBeforeADeferredJump` is the expected failure.
 
-**So does the jump of a renewal,** although no holder fails. An independent, model-run test of etcd outages found this regression and the next one on processes. The code before the renewal's jump passes both cases.
-With 20 broadcasts of parts whose renewals were due, and a round trip of 120 ms, etcd was down for 8 s, ran for 2 to 2.5 s, and stopped for 20 s. In three runs, 5, 6 and 9 broadcasts saved nothing in the second outage.
-Without the delay, one did so in one of four timings. `isRenewalJumpDue` seals at the first boundary after etcd's return, and `ensureRecentRecord` accepts an answer that is 1 s old,
-so owners sealed 0.5 s and more after etcd had stopped, with about 99,000 positions left. Each further cold start within 10 s of a jump causes another jump.
-The suggested fix, not tried: unless it is urgent, the jump waits until `ColdStartSeenAt` is a minute old. A crash loop then seals nothing, but an outage at the later jump still stops the broadcast.
-`TestBroadcastOutlastsAnOutageAtARenewalJump` is the expected failure.
+**So does the jump of a renewal,** like any sealed swap. An outage that begins within about 1 s of it stops the broadcast, although no holder fails. `TestBroadcastOutlastsAnOutageAtARenewalJump` is the expected failure.
 
-**A reservation runs down if that jump finds no moment.** The renditions are never level, or the backup's round trip exceeds about half a part, so that each part cancels the transition before the backup answers.
-There was no jump with parts of 0.4 s at 220 ms, or of 0.2 s at 120 ms. `extendReservedLimit` forces it only in the last 1/128, where `awaitsJump` blocks uploads even without etcd.
-In three of three runs with renditions, a late outage stopped the broadcast after 39 indexes of 60 s. Without the earlier restart of etcd, all 200 were saved.
-By reasoning, the tolerated outage falls linearly to 0, from only 100,000 positions if the restart precedes the first renewal: 1.9 h for three renditions with parts of 0.2 s.
-Each cancelled attempt also reads the record. With 20 streams at 220 ms, etcd served 66 to 87 reads a second instead of 16 to 19.
-The suggested fix, not tried: an `urgentJumpDivisor` of about 4, together with an `isRenewalJumpUrgent` that is false while `isMetadataFailing`. A return to the stored `DeferredMinimum` would bring back the worse bugs above.
-`TestLaggingRenditionsOutlastALateOutage` is the expected failure.
+**A broadcast without a moment for that jump tolerates a shorter outage.** By calculation, about 12 h are left when the jump is forced. If the cold start precedes the first renewal, half of 100,000 positions are left:
+about 1 h for three renditions with parts of 0.2 s. Until then, each cancelled attempt reads the record. With 20 streams at 220 ms, etcd served 66 to 87 reads a second instead of 16 to 19.
 
 **A rendition that is ahead waits for the others** before a deferred jump, and up to 6 s for a silent one. A rendition that is silent or skips an index then loses its pending numbers, because nothing is closed early.
 `TestSkippingRenditionKeepsItsPendingNumbersAtADeferredJump` is the expected failure for a skip.
-Without a holder's failure, renditions that are never level wait, once, at the end of the reservation, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
+Without a holder's failure, renditions that are never level wait, once, at the forced jump, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
 A fix needs pending numbers that outlast a jump, which was not attempted.
 
 **If every clock is behind at the cold start,** no rule helps. Start etcd twice from one copy, with the same readings of all clocks and servers with empty disks. Both runs have the same inputs, so a stream gets the same first number.

@@ -139,8 +139,9 @@ func TestHolderWhoseClockIsAheadOfTheMetadataStoreJumps(t *testing.T) {
 }
 
 // loseTakeoverOfOpenSegment partitions the owner of the open segment 2, and calls saveInLostEpoch after its backup's takeover.
-// That pair is then lost, and the metadata store starts from an earlier copy. It returns after the owner's own takeover.
-func loseTakeoverOfOpenSegment(t *testing.T, saveInLostEpoch func(sim *simulation)) *simulation {
+// The owner sends the requests of inFlight into that partition. The new pair is then lost, and the metadata store starts
+// from an earlier copy. It returns after the owner's own takeover.
+func loseTakeoverOfOpenSegment(t *testing.T, saveInLostEpoch func(sim *simulation), inFlight ...ownership.Request) *simulation {
 	t.Helper()
 	sim := startIdleBroadcast(t)
 	sim.saveAtOwner(newPartRequest(1, 0, false))
@@ -151,6 +152,9 @@ func loseTakeoverOfOpenSegment(t *testing.T, saveInLostEpoch func(sim *simulatio
 	sim.cutLinks(isolated, others, sim.now.Add(time.Hour))
 	for _, s := range isolated {
 		s.metadataCutUntil = sim.now.Add(12 * time.Second)
+	}
+	for _, request := range inFlight {
+		holders[0].submitRequest(request)
 	}
 	sim.runFor(6 * time.Second)
 	saveInLostEpoch(sim)
@@ -198,6 +202,20 @@ func TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if actual == 2 || sim.violation != nil {
 			t.Errorf("the part has number %d and the violation %v, expected a refusal", actual, sim.violation)
+		}
+	})
+}
+
+// The backup has not received the last part, and the publisher has given up on it.
+func TestSegmentThatALostEpochHasClosedEarlyGetsNoPartThatWasInFlight(t *testing.T) {
+	var lostNumber uint64
+	sim := loseTakeoverOfOpenSegment(t, func(sim *simulation) { lostNumber = sim.saveAtOwner(newPartAfterLoss(2)) }, newPartRequest(1, 1, true))
+	if lostNumber != 3 {
+		t.Fatalf("lost number = %d, expected 3", lostNumber)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if sim.violation != nil {
+			t.Errorf("violation = %v, expected none", sim.violation)
 		}
 	})
 }
