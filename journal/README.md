@@ -64,6 +64,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [figures-without-tls](figures-without-tls.md): Raid and scale figures without TLS
 - [first-copy](first-copy.md): The first copy into a region
 - [fourth-review-of-changed-tests](fourth-review-of-changed-tests.md): Fourth review of changed tests and checkers
+- [full-size-symptoms](full-size-symptoms.md): The 404s, slow-link refusals and slow resumes of the second full-size run
 - [full-size-time-table](full-size-time-table.md): The time table at full size
 - [handshake-admission](handshake-admission.md): Handshake admission
 - [history-summaries](history-summaries.md): Checking the promises without storing the history

@@ -19,3 +19,11 @@ An entry has no position, so only the new rule applies to it.
 **Tests.** `TestOfflineAnswerIsFalseOnlyBetweenSavesOfOneBroadcast`, `TestPlayerThatJoinsAgainAfterTheEndIsNotDropped`.
 
 **Cost.** One record in the summary for each 404.
+
+## A false 410 for a join or an HLS entry
+
+An independent, model-run [review](fourth-review-of-changed-tests.md) scripted both between two saves of one broadcast, and got no violation: the history checked a 410 only against an admitted viewer's position.
+The rule for a 404 now also covers a 410 for an HLS entry, or for a request without a position. A viewer with a position may come from an earlier broadcast, so its rule is unchanged.
+A run with a partition, a kill, broadcasts of 40 s and 30% HLS players had no violation. The report now counts these answers, and those before their stream's first save.
+
+**Tests.** The cases with 410 of `TestOfflineAnswerIsFalseOnlyBetweenSavesOfOneBroadcast`, `TestGoneIsCheckedForTheEntryOfAnAdmittedPlayer`, `TestGoneAfterAnEarlierBroadcastIsTrue` and `TestOfflineAnswersBeforeTheFirstSaveAreCounted`.

@@ -51,3 +51,6 @@ The cost: a target that needs over 0.6 s for that proof refuses once. Tests: `Te
 The count of viewers without sources also took each replica's lock under that of the slots, which every resume needs. It now takes them afterwards.
 
 **Tests.** `TestStallOfBothHoldersRefusesNoViewer`, `TestBudgetDoesNotShrinkAsReleasedViewersLeave`, `TestViewersWithoutSourcesAreCountedOutsideTheLockOfTheSlots`.
+
+HLS redirects always had `stale=1`, because two booleans held these three states. `delivery.StaleOrigin` now holds them for both protocols.
+That changes no timing: the shorter wait applies only to a request with `after`, which an HLS player never has.

@@ -59,6 +59,6 @@ A cap by the rate of joins before the surge was not built: a raid that starts be
 ## The offline answers of these runs were true
 
 Each run had 4 to 12 answers 404 `stream-offline`, which were suspected to come from the partition. Three runs with full histories had 20. All came about 3 s into the warm-up, over 10 s before the cut,
-and 0.3 to 1.0 s before the acknowledgement of the stream's first segment. That is the known effect of [a short warm-up](ownership-protocol.md#offline-answers-during-a-short-warm-up). The answers at full size were not traced.
+and 0.3 to 1.0 s before the acknowledgement of the stream's first segment. That is the known effect of [a short warm-up](ownership-protocol.md#offline-answers-during-a-short-warm-up). [Those at full size](full-size-symptoms.md) were true too.
 
 A further cost, from an independent, model-run test: while another region's link flaps, the shares do not change. An unreachable region stayed the first remote standby for all 20 s, instead of 8.9 s. No viewer failed.

@@ -12,9 +12,9 @@ An independent, model-run review of seven changes that nobody but their authors 
 | 09bf4ab7: `TestWipedFormerHolderDoesNotCloseARangeAfterAnotherRestart` waits 10 s longer | As strict | With the comparison of `holderEpoch` removed from the answer to a tail query, all three cases fail |
 | 60beadca: the history decides [each 404](bug-lab-misjudged-offline-answers.md) | Stricter for 404, **looser for 410** | Without `validateOfflineAnswers`, six cases fail. See below |
 
-**Open in the checker.** Before 60beadca, the load generator counted a 410 during a scheduled broadcast as an error, although not as a violation. It now counts a retry.
+**A gap in the checker.** Before 60beadca, the load generator counted a 410 during a scheduled broadcast as an error, although not as a violation. It now counts a retry.
 The history checks a 410 only for an admitted viewer, and no longer for an HLS entry. A scripted 410 for a join, and one for an entry, between two saves of one broadcast gave no violation.
-No such answer of the product is known. A check must tell a join from a viewer whose position is in an earlier broadcast, and was not written.
+No such answer of the product is known. A check must tell a join from a viewer whose position is in an earlier broadcast, and [was written later](bug-lab-misjudged-offline-answers.md#a-false-410-for-a-join-or-an-hls-entry).
 
 ## Two more changes
 

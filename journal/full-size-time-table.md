@@ -283,7 +283,7 @@ The load generator, which changed little, also took 14% less time.
 The first stall of a server still drops its viewers, because nothing predicts it. Viewers moved 851,673 times, and the raid's replicas reversed once, so no oscillation shows.
 
 **The cut-off region refused its new viewers for about 19 s.** In the partition, 12,314 joins were refused and their p99 was 16 s, although 13 regions had room. That region's admitted viewers got 96,394 refusals.
-The last pause, of a whole host, had a resume p99 of 12.3 s and a failover p99 of 8.6 s. Other hosts stalled at that time, and the results do not separate the two.
+The last pause, of a whole host, had a resume p99 of 12.3 s and a failover p99 of 8.6 s. The former came from [a stalled host of the load generator](full-size-symptoms.md), and was 6.1 s without it.
 
 The following tables have the definitions above, and the same limits.
 

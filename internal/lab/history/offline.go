@@ -5,20 +5,25 @@ import (
 	"strings"
 )
 
-// offlineAnswer is a 404 for a viewer. Only the publisher's history shows whether it was true.
+// offlineAnswer is a 404 for a viewer, or a 410 for one without a position. Only the publisher's history shows whether it was true.
 type offlineAnswer struct {
 	SentAt, FinishedAt instant
 	ViewerID           uint64
 	Host               string
+	Status             int
 }
 
-// recordOfflineAnswer keeps exchange if it has told the viewer that its stream is offline.
+// recordOfflineAnswer keeps exchange if it has told the viewer that its stream is offline or has ended.
+// A 410 for a viewer with a position may concern an earlier broadcast, so recordEnd keeps it with that position.
 func (v *Viewer) recordOfflineAnswer(exchange *Exchange) {
-	if exchange.Status != http.StatusNotFound || exchange.Kind == KindLeave || exchange.Kind == KindPlayerSegment {
+	isAdmitted := v.session.isAdmitted && getStreamName(exchange.Stream) == getStreamName(v.session.stream)
+	hasPosition := exchange.Kind != KindPlayerEntry && (isAdmitted || exchange.HasAfter && !exchange.IsJoin)
+	isOffline := exchange.Status == http.StatusNotFound || exchange.Status == http.StatusGone && !hasPosition
+	if !isOffline || exchange.Kind == KindLeave || exchange.Kind == KindPlayerSegment {
 		return
 	}
 	v.recorder.state.addOfflineAnswers(strings.Clone(exchange.Stream), // The field is a slice of a request URL.
-		offlineAnswer{newInstant(exchange.SentAt), newInstant(exchange.FinishedAt), v.info.ID, exchange.Host})
+		offlineAnswer{newInstant(exchange.SentAt), newInstant(exchange.FinishedAt), v.info.ID, exchange.Host, exchange.Status})
 }
 
 func (s *state) addOfflineAnswers(name string, answers ...offlineAnswer) {
@@ -26,7 +31,7 @@ func (s *state) addOfflineAnswers(name string, answers ...offlineAnswer) {
 	stream.offlineAnswers = append(stream.offlineAnswers, answers...)
 }
 
-// validateOfflineAnswers checks that no 404 lies between two saves of one broadcast. The schedule is no evidence that
+// validateOfflineAnswers checks that no offlineAnswer lies between two saves of one broadcast. The schedule is no evidence that
 // a broadcast runs: its first save can be late, and the cluster can end it early.
 func (v streamValidator) validateOfflineAnswers() {
 	if len(v.stream.offlineAnswers) == 0 {
@@ -44,13 +49,17 @@ func (v streamValidator) validateOfflineAnswers() {
 		broadcasts[len(broadcasts)-1].lastAt = record.availableAt
 	})
 	for _, answer := range v.stream.offlineAnswers {
+		v.Totals.OfflineAnswerCount++
+		if len(broadcasts) == 0 || answer.SentAt.measureSince(broadcasts[0].firstAt) <= v.clockError {
+			v.Totals.OfflineBeforeSaveCount++
+		}
 		for _, broadcast := range broadcasts {
 			age := answer.SentAt.measureSince(broadcast.firstAt)
 			if age > v.clockError && broadcast.lastAt.measureSince(answer.FinishedAt) > v.clockError+summaryResolution {
 				violation := v.newViolation(ClauseFalseEnd, broadcast.firstNumber, answer.FinishedAt)
 				violation.ViewerID = answer.ViewerID
 				v.reportViolation(violation,
-					"%s answered 404 to a request sent %v after this segment was available, but its broadcast continues", answer.Host, age)
+					"%s answered %d to a request sent %v after this segment was available, but its broadcast continues", answer.Host, answer.Status, age)
 			}
 		}
 	}

@@ -81,6 +81,9 @@ type Totals struct {
 	FetchCount           int64 `json:"fetch_count"`
 	// SkippedSegmentCount includes the skips that a fault or a slow link excuses.
 	SkippedSegmentCount int64 `json:"skipped_segment_count"`
+	// OfflineAnswerCount counts the 404s for viewers and the 410s for joins. OfflineBeforeSaveCount of them preceded their stream's first save.
+	OfflineAnswerCount     int64 `json:"offline_answer_count"`
+	OfflineBeforeSaveCount int64 `json:"offline_before_save_count"`
 	// MaxLag is the longest time for which a served viewer did not know of an available segment.
 	MaxLag time.Duration `json:"max_lag_ns"`
 	// MaxEncoderLag is MaxLag on adequate links, from the instant at which the encoder had the segment.
@@ -172,6 +175,8 @@ func (a *aggregates) mergeAggregates(other aggregates) {
 	a.Totals.AcknowledgementCount += other.Totals.AcknowledgementCount
 	a.Totals.FetchCount += other.Totals.FetchCount
 	a.Totals.SkippedSegmentCount += other.Totals.SkippedSegmentCount
+	a.Totals.OfflineAnswerCount += other.Totals.OfflineAnswerCount
+	a.Totals.OfflineBeforeSaveCount += other.Totals.OfflineBeforeSaveCount
 	a.Totals.MaxLag = max(a.Totals.MaxLag, other.Totals.MaxLag)
 	a.Totals.MaxEncoderLag = max(a.Totals.MaxEncoderLag, other.Totals.MaxEncoderLag)
 	a.Waits = append(a.Waits, other.Waits...)

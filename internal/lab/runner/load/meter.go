@@ -216,8 +216,8 @@ func (m *meter) recordAdmittedRefusal(region int) {
 	m.figures.AdmittedRefusalCounts[m.scenario.Regions[region].Name]++
 }
 
-// recordResume records the first segment, at resumedAt or never, of a viewer that event displaced.
-func (m *meter) recordResume(event int, resumedAt time.Duration) {
+// recordResume records the first segment, at resumedAt or never, of a viewer that event displaced from formerServer.
+func (m *meter) recordResume(event int, formerServer string, resumedAt time.Duration) {
 	latency := resumedAt
 	if resumedAt != workload.Never {
 		latency -= m.scenario.Events[event].At
@@ -225,6 +225,9 @@ func (m *meter) recordResume(event int, resumedAt time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report.RecordLatency(latency, &m.figures.Measurements.DisplacedResume, &m.figures.GetRecovery(event).Resume)
+	if serverIndex, isKnown := m.nodeIndexes[formerServer]; isKnown {
+		m.figures.GetRecovery(event).RecordFormerServer(serverIndex, latency)
+	}
 }
 
 func (m *meter) recordUpload(upload measuredUpload) {

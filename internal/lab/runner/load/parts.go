@@ -131,7 +131,7 @@ func (s *viewerSession) observePart(received client.PartialDelivery) {
 			w.meter.recordPart(now, now-encodedAt)
 		}
 		if s.displacingEvent != workload.None {
-			w.meter.recordResume(s.displacingEvent, now)
+			w.meter.recordResume(s.displacingEvent, s.server, now)
 			s.displacingEvent = workload.None
 		}
 	}

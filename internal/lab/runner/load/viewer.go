@@ -53,7 +53,9 @@ type viewerSession struct {
 	isMoving bool
 	// displacingEvent is the index of the fault that took the viewer's server, or workload.None.
 	displacingEvent int
-	parts           partProgress
+	// server has sent the latest whole segment.
+	server string
+	parts  partProgress
 	// interruptedAt is the start of a timetable.KindResume in progress, or workload.Never.
 	interruptedAt time.Duration
 }
@@ -256,10 +258,10 @@ func (s *viewerSession) observeDelivery(delivery client.Delivery) {
 		w.meter.recordJoin(s.join, s.trace.Swap(nil).finishJoin(), delivery.Server, stream.GetSegmentBytes())
 	}
 	if s.displacingEvent != workload.None {
-		w.meter.recordResume(s.displacingEvent, now)
+		w.meter.recordResume(s.displacingEvent, s.server, now)
 	}
 	s.endInterruption(now, delivery.Server)
-	s.isJoining, s.isMoving, s.displacingEvent = false, false, workload.None
+	s.isJoining, s.isMoving, s.displacingEvent, s.server = false, false, workload.None, delivery.Server
 	s.isBatched.Store(s.announcedRaid == nil)
 }
 
@@ -278,7 +280,7 @@ func (s *viewerSession) recordIncomplete() {
 		w.meter.recordJoin(s.join, result.JoinStages{}, "", w.scenario.Streams[s.stream].GetSegmentBytes())
 	}
 	if s.displacingEvent != workload.None && w.clock.GetElapsed() > w.scenario.Events[s.displacingEvent].At+outageEffectTime {
-		w.meter.recordResume(s.displacingEvent, workload.Never)
+		w.meter.recordResume(s.displacingEvent, s.server, workload.Never)
 	}
 }
 

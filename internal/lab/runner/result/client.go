@@ -1,6 +1,8 @@
 package result
 
 import (
+	"time"
+
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/runner/timetable"
 	"bitlark.example/bitlark/internal/lab/workload"
@@ -31,8 +33,15 @@ type ClientFigures struct {
 type Recovery struct {
 	// Resume is from the fault to the next segment of each viewer that lost its server.
 	Resume report.Histogram
+	// ResumesByServer has the same resumes by the index in Plan.Nodes of the viewer's former server.
+	ResumesByServer groupedCounts
 	// Acknowledgement is the duration of each upload that needed a second attempt.
 	Acknowledgement report.Histogram
+}
+
+// RecordFormerServer adds a resume to ResumesByServer. latency may be workload.Never.
+func (r *Recovery) RecordFormerServer(server int, latency time.Duration) {
+	r.ResumesByServer.addBuckets(server, bucketCounts{computeBucket(latency): 1})
 }
 
 // NewClientFigures returns empty figures for scenario.
@@ -47,7 +56,7 @@ func NewClientFigures(scenario *workload.Scenario) *ClientFigures {
 // GetRecovery returns the recovery times of event, which it creates if they are absent.
 func (f *ClientFigures) GetRecovery(event int) *Recovery {
 	if f.Recoveries[event] == nil {
-		f.Recoveries[event] = &Recovery{}
+		f.Recoveries[event] = &Recovery{ResumesByServer: make(groupedCounts)}
 	}
 	return f.Recoveries[event]
 }
@@ -61,6 +70,9 @@ func (f *ClientFigures) MergeFigures(other *ClientFigures) {
 	f.ScheduleLag.MergeSamples(&other.ScheduleLag)
 	for event, recovery := range other.Recoveries {
 		f.GetRecovery(event).Resume.MergeSamples(&recovery.Resume)
+		for server, counts := range recovery.ResumesByServer {
+			f.GetRecovery(event).ResumesByServer.addBuckets(server, counts)
+		}
 		f.GetRecovery(event).Acknowledgement.MergeSamples(&recovery.Acknowledgement)
 	}
 	addCounts(f.RetryCounts, other.RetryCounts)

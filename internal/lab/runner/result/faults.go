@@ -2,6 +2,7 @@ package result
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"bitlark.example/bitlark/internal/cluster"
@@ -21,6 +22,8 @@ type FaultFigures struct {
 	StartSeconds float64            `json:"start_seconds"`
 	EndSeconds   float64            `json:"end_seconds"`
 	Resume       report.Percentiles `json:"displaced_resume_ms,omitzero"`
+	// ResumeFromNodes has only the viewers of Nodes. Resume also has those that lost another server soon after the fault.
+	ResumeFromNodes report.Percentiles `json:"resume_from_nodes_ms,omitzero"`
 	// Acknowledgement is from the start of an upload that needed a second attempt.
 	Acknowledgement report.Percentiles `json:"failover_acknowledgement_ms,omitzero"`
 	// RepairTime is from the fault until no server reports a segment without a second copy, except
@@ -44,7 +47,8 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 			Type: event.Type, Role: event.Target.Role, Nodes: fault.Nodes,
 			StartSeconds: fault.Start.Seconds(), EndSeconds: fault.End.Seconds(),
 			Resume: recovery.Resume.ComputePercentiles(), Acknowledgement: recovery.Acknowledgement.ComputePercentiles(),
-			RepairTime: m.computeRepairTime(fault.Start), UnknownStreamCount: len(m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End)),
+			ResumeFromNodes: m.computeResumeFromNodes(recovery, fault.Nodes),
+			RepairTime:      m.computeRepairTime(fault.Start), UnknownStreamCount: len(m.listUnknownStreams(fault.Snapshot, fault.Start, fault.End)),
 		})
 		if event.Type == workload.EventKill {
 			figures[len(figures)-1].ReturnTime = m.computeReturnTime(fault)
@@ -54,6 +58,16 @@ func (m *Merger) listFaultFigures() []FaultFigures {
 		}
 	}
 	return figures
+}
+
+func (m *Merger) computeResumeFromNodes(recovery *Recovery, nodes []cluster.NodeID) report.Percentiles {
+	sums := make(bucketCounts)
+	for server, counts := range recovery.ResumesByServer {
+		if slices.Contains(nodes, m.plan.Nodes[server].ID) {
+			addCounts(sums, counts)
+		}
+	}
+	return sums.computePercentiles()
 }
 
 // getSampleTime returns the latest time of the samples of second.

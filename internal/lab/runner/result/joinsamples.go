@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/lab/report"
+	"bitlark.example/bitlark/internal/lab/workload"
 )
 
 // JoinStage is a part of a join's time. The package comment describes each.
@@ -36,10 +37,25 @@ const bucketsPerNeper = 100
 // which a worker could not keep one for each server.
 type bucketCounts map[int]int64
 
+// infiniteBucket counts the requests that were never served.
+const infiniteBucket = -1
+
+func computeBucket(latency time.Duration) int {
+	if latency == workload.Never {
+		return infiniteBucket
+	}
+	return int(math.Round(bucketsPerNeper * math.Log(float64(max(latency, 1)))))
+}
+
 func (c bucketCounts) computePercentiles() report.Percentiles {
 	var histogram report.Histogram
 	for bucket, count := range c {
-		histogram.RecordDuration(time.Duration(math.Exp(float64(bucket)/bucketsPerNeper)), count)
+		if bucket != infiniteBucket {
+			histogram.RecordDuration(time.Duration(math.Exp(float64(bucket)/bucketsPerNeper)), count)
+		}
+	}
+	for range c[infiniteBucket] {
+		histogram.RecordInfinite()
 	}
 	return histogram.ComputePercentiles()
 }
@@ -86,7 +102,7 @@ func (s JoinSamples) RecordJoin(stages JoinStages, loadHost, server int) {
 		sums.Microseconds[stage] = duration.Microseconds()
 		latency += duration
 	}
-	bucket := int(math.Round(bucketsPerNeper * math.Log(float64(max(latency, 1)))))
+	bucket := computeBucket(latency)
 	s.Stages[bucket] = s.Stages[bucket].addSums(sums)
 	s.ByLoadHost.addBuckets(loadHost, bucketCounts{bucket: 1})
 	s.ByServer.addBuckets(server, bucketCounts{bucket: 1})

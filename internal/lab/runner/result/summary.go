@@ -45,6 +45,9 @@ func (o *Outcome) FormatSummary() string {
 	printLine("checked", "%d deliveries, %d acknowledgements, %d fetches; longest lag %v, from the encoder %v; clock error taken as %v ms, measured at most %v ms",
 		details.History.DeliveryCount, details.History.AcknowledgementCount, details.History.FetchCount,
 		details.History.MaxLag.Round(time.Millisecond), details.History.MaxEncoderLag, details.ClockError, details.MeasuredClockError)
+	if totals := details.History.Totals; totals.OfflineAnswerCount > 0 {
+		printLine("offline answers", "%d, of which %d preceded their stream's first save", totals.OfflineAnswerCount, totals.OfflineBeforeSaveCount)
+	}
 	printLine("schedule lag", "%s", formatPercentiles(details.ScheduleLag))
 	if len(details.Hosts) > 0 {
 		printLine("hosts", "%s", formatHosts(details.Hosts))
@@ -69,6 +72,9 @@ func (o *Outcome) FormatSummary() string {
 		printLine(fmt.Sprintf("%s at %.1f s", fault.Type, fault.StartSeconds), "%s %v (%d nodes) to %.1f s; resume %s; 95%% back %v ms; failover %s; repair %v ms; %d streams not in the snapshot",
 			fault.Role, fault.Nodes[:min(len(fault.Nodes), maxPrintedNodes)], len(fault.Nodes), fault.EndSeconds,
 			formatPercentiles(fault.Resume), fault.ReturnTime, formatPercentiles(fault.Acknowledgement), fault.RepairTime, fault.UnknownStreamCount)
+		if fault.ResumeFromNodes.Count != fault.Resume.Count {
+			printLine("  its own viewers", "resume %s", formatPercentiles(fault.ResumeFromNodes))
+		}
 		if shortage := fault.Shortage; shortage != nil {
 			printLine("  shortage", "%.0f%% of the CPU time, %.1f%% of the deliveries, %.2f new connections a viewer; deliveries recover in %v ms, joins in %v ms",
 				100*shortage.CPUShare, 100*shortage.DeliveryShare, shortage.ConnectionsPerViewer, shortage.DeliveryRecovery, shortage.JoinRecovery)
