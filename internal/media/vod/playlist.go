@@ -17,6 +17,8 @@ const ContentType = "application/vnd.apple.mpegurl"
 
 const (
 	timeLayout = "2006-01-02T15:04:05.000Z"
+	// startMargin puts EXT-X-START inside its segment. At the exact boundary after an audio dropout, hls.js can stall.
+	startMargin = 100 * time.Millisecond
 
 	headerTag        = "#EXTM3U"
 	discontinuityTag = "#EXT-X-DISCONTINUITY"
@@ -37,6 +39,8 @@ type Entry struct {
 	Discontinuity bool
 	// Gap is "", or the numbers of the lost segments that precede this one, such as "12-15".
 	Gap string
+	// IsStart makes players start at this segment. ffmpeg still reads the earlier ones, and ParsePlaylist ignores it.
+	IsStart bool
 }
 
 // IsMP4 reports whether a segment with contentType needs an initialization section.
@@ -59,6 +63,13 @@ func FormatPlaylist(entries []Entry) []byte {
 		}
 	}
 	playlist := fmt.Appendf(nil, "%s\n#EXT-X-VERSION:%d\n#EXT-X-TARGETDURATION:%d\n#EXT-X-PLAYLIST-TYPE:VOD\n", headerTag, version, targetDuration/time.Second)
+	var offset time.Duration
+	for _, entry := range entries {
+		if entry.IsStart && offset > 0 {
+			playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%.3f\n", (offset + startMargin).Seconds())
+		}
+		offset += entry.Duration.Round(time.Millisecond)
+	}
 	for index, entry := range entries {
 		if entry.Gap != "" {
 			playlist = fmt.Appendf(playlist, "%s%s\n", gapPrefix, entry.Gap)

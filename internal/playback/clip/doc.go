@@ -6,5 +6,6 @@
 // viewers leave. A server has at most one listing of a stream and rendition in flight, whatever the number of requests,
 // and at most eight of a stream for names that it lacks.
 //
-// A listing shows neither tracks nor timestamps, so a playlist reads the segments at its discontinuities, each once for all requests.
+// A listing shows neither tracks nor timestamps, so a playlist reads its first segment and those at its discontinuities,
+// each once for all requests.
 package clip

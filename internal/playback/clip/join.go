@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,12 @@ import (
 	"bitlark.example/bitlark/internal/segment"
 )
 
-// maxConcurrentReads bounds the segments that one playlist request reads at a time.
-const maxConcurrentReads = 8
+const (
+	// maxConcurrentReads bounds the segments that one playlist request reads at a time.
+	maxConcurrentReads = 8
+	// maxSkippedDropout is the longest dropout of audio after which an ingress still declares that track.
+	maxSkippedDropout = 10 * time.Second
+)
 
 // mediaDescription has what decides whether two segments can be in one clip.
 type mediaDescription struct {
@@ -88,7 +91,7 @@ func (s *service) selectJoinableSegments(request *http.Request, segments []api.W
 	if len(boundaries) == 0 {
 		return segments, nil
 	}
-	descriptions, err := s.readDescriptions(request, segments, boundaries)
+	descriptions, err := s.readDescriptions(request, segments)
 	if err != nil {
 		return nil, err
 	}
@@ -108,9 +111,31 @@ func (s *service) selectJoinableSegments(request *http.Request, segments []api.W
 	return segments[first:], nil
 }
 
-// readDescriptions describes the first of segments, those whose index is in boundaries, and their predecessors.
+// findStartIndex returns the index of the first segment after an initial dropout of a track, or 0. hls.js takes its tracks from the
+// first MPEG-TS segment that it loads, and stalls where one has no samples. Without a dropout, only segments[0] is read.
+func (s *service) findStartIndex(request *http.Request, segments []api.WindowSegment) int {
+	stream, err := api.GetStreamName(request)
+	if err != nil || len(segments) < 3 || vod.IsMP4(segments[0].ContentType) {
+		return 0
+	}
+	var dropout time.Duration
+	for index, listed := range segments[:len(segments)-1] {
+		described, err := s.readDescription(request, stream, listed)
+		hasAllTracks := len(described.tracks.SelectSampledTracks()) == len(described.tracks)
+		if err != nil || (hasAllTracks && index == 0) { // The clip is valid without a start.
+			break
+		} else if hasAllTracks {
+			return index + 1 // The track returns inside this segment.
+		} else if dropout += listed.GetDuration(); dropout > maxSkippedDropout {
+			break
+		}
+	}
+	return 0
+}
+
+// readDescriptions describes the first of segments, those that follow a discontinuity, and their predecessors.
 // The other elements of the result are zero.
-func (s *service) readDescriptions(request *http.Request, segments []api.WindowSegment, boundaries []int) ([]mediaDescription, error) {
+func (s *service) readDescriptions(request *http.Request, segments []api.WindowSegment) ([]mediaDescription, error) {
 	stream, err := api.GetStreamName(request)
 	if err != nil {
 		return nil, err
@@ -119,7 +144,7 @@ func (s *service) readDescriptions(request *http.Request, segments []api.WindowS
 	reads, ctx := errgroup.WithContext(request.Context())
 	reads.SetLimit(maxConcurrentReads)
 	for index, listed := range segments {
-		if index == 0 || slices.Contains(boundaries, index) || slices.Contains(boundaries, index+1) {
+		if index == 0 || followsDiscontinuity(segments, index) || (index+1 < len(segments) && followsDiscontinuity(segments, index+1)) {
 			reads.Go(func() (err error) {
 				if err = ctx.Err(); err == nil {
 					descriptions[index], err = s.readDescription(request, stream, listed)

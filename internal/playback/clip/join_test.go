@@ -3,6 +3,7 @@ package clip
 import (
 	"encoding/binary"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -48,14 +49,41 @@ func TestClipJoinsNoBroadcastsWithDifferentTracks(t *testing.T) {
 	}
 }
 
-func TestAudioDropoutIsNoChangeOfTracks(t *testing.T) {
-	video, both, dropout := encodeSegment(t, "-an -f mpegts"), encodeSegment(t, "-f mpegts"), []byte(nil)
+func removeAudioPackets(body []byte) (dropout []byte) {
 	const packetSize, audioPID = 188, 0x101
-	for packet := range slices.Chunk(both, packetSize) {
+	for packet := range slices.Chunk(body, packetSize) {
 		if binary.BigEndian.Uint16(packet[1:])&0x1fff != audioPID {
 			dropout = append(dropout, packet...)
 		}
 	}
+	return dropout
+}
+
+func TestPlayersStartAClipAfterItsInitialAudioDropout(t *testing.T) {
+	both := encodeSegment(t, "-f mpegts")
+	segmentBodies := map[rune][]byte{'A': both, '-': removeAudioPackets(both)}
+	for audio, expected := range map[string]string{
+		"AAA": "", "A-AA": "", "-AA": "4.100", "---AAA": "8.100", "-----AA": "12.100", "-AA-AA": "4.100", "--A": "", "------AA": "",
+	} {
+		var bodies [][]byte
+		for _, symbol := range audio {
+			bodies = append(bodies, segmentBodies[symbol])
+		}
+		window, response := newWindowOfBroadcasts(media.ContentTypeMPEGTS, bodies...), httptest.NewRecorder()
+		for index := range bodies {
+			window.listing.Segments[index].Discontinuity = false
+		}
+		newHandler(window).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/hls/show/clip.m3u8?"+formatRange(0, 20), nil))
+		_, offset, _ := strings.Cut(response.Body.String(), "#EXT-X-START:TIME-OFFSET=")
+		if actual, _, _ := strings.Cut(offset, "\n"); actual != expected || strings.Count(response.Body.String(), "#EXTINF") != len(bodies) {
+			t.Errorf("audio %s: playlist = %q, expected all segments and the start %q", audio, response.Body, expected)
+		}
+	}
+}
+
+func TestAudioDropoutIsNoChangeOfTracks(t *testing.T) {
+	video, both := encodeSegment(t, "-an -f mpegts"), encodeSegment(t, "-f mpegts")
+	dropout := removeAudioPackets(both)
 	for name, test := range map[string]struct {
 		bodies   [][]byte
 		expected string
@@ -82,12 +110,12 @@ func TestClipJoinsNoBroadcastsWhoseMP4TimestampsRestart(t *testing.T) {
 	}
 }
 
-func TestClipReadsOnlyTheSegmentsAtADiscontinuityAndEachOnce(t *testing.T) {
+func TestClipReadsOnlyItsFirstSegmentAndThoseAtADiscontinuityAndEachOnce(t *testing.T) {
 	window := newWindow()
 	window.listing.Segments[4].Discontinuity = true
 	handler := newHandler(window)
-	if describeClip(handler, formatRange(10, 20)); window.readCount.Load() != 0 {
-		t.Errorf("read count = %d, expected 0 for a clip within one broadcast", window.readCount.Load())
+	if describeClip(handler, formatRange(10, 20)); window.readCount.Load() != 1 {
+		t.Errorf("read count = %d, expected 1 for a clip within one broadcast", window.readCount.Load())
 	}
 	var requests sync.WaitGroup
 	for range 20 {

@@ -40,7 +40,9 @@ func (s *service) servePlaylist(writer http.ResponseWriter, request *http.Reques
 	if selected, err = s.selectJoinableSegments(request, selected); err != nil {
 		return err
 	}
-	playlist := vod.FormatPlaylist(buildEntries(selected, query.Get(api.QuerySignature)))
+	entries := buildEntries(selected, query.Get(api.QuerySignature))
+	entries[s.findStartIndex(request, selected)].IsStart = true
+	playlist := vod.FormatPlaylist(entries)
 	header := writer.Header()
 	header.Set("Content-Type", vod.ContentType)
 	header.Set("Content-Length", strconv.Itoa(len(playlist)))
