@@ -8,7 +8,7 @@ Just then the receiver reported 22 missing segments instead of 11, and the sourc
 **Cause.** At a new epoch, `advanceRepair` fills its queue with all missing segments, also those whose fetch is in flight. `countMissing` counts these twice until the queue reaches them, and so does the rate that a fetch requires.
 If the source's check of 4 s ends at that moment, it finds the repair late, and keeps the doubled rate until the end. That an epoch begins at 13 s is inferred: nothing else fills the queue without a damaged entry.
 
-**Fix, not merged.** The queue omits the fetches in flight. In a scratch build, the receiver's count stayed within the window's 14 segments in 44 of 44 runs, without an eviction. Beside them, the unchanged build exceeded it in 7 of 12, also without one.
-That build passes the mutations and 300 schedules of each kind.
+**Fix.** The queue omits the fetches in flight. In a scratch build, the receiver's count stayed within the window's 14 segments in 44 of 44 runs, without an eviction. Beside them, the unchanged build exceeded it in 7 of 12, also without one.
+An omitted fetch that fails returns to the queue or the retries, as before. The comparison includes the epoch, so a fetch of another entry at that position omits nothing.
 
-**Test.** `TestNewEpochDuringARepairCountsNoSegmentTwice` is the expected failure.
+**Test.** `TestNewEpochDuringARepairCountsNoSegmentTwice` fails without the fix.

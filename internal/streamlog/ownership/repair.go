@@ -139,6 +139,9 @@ func (r *repair) advanceRepair() {
 		}
 		r.outdated, r.queue, r.sourceIndex, r.failureCount = false, r.listMissing(), 0, 0
 		r.retries, r.isStalled = nil, false
+		r.queue = slices.DeleteFunc(r.queue, func(key entryKey) bool { // countMissing would count a fetch in flight twice.
+			return slices.ContainsFunc(r.fetches, func(pending fetch) bool { return pending.key == key })
+		})
 		slices.SortFunc(r.queue, r.compareKeys)
 	}
 	minFetchLimit := r.countNeededFetches()

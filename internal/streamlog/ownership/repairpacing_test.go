@@ -211,9 +211,7 @@ func TestNewEpochDuringARepairCountsNoSegmentTwice(t *testing.T) {
 		}
 	}
 	r.runRepair(t, 90e6)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if maxExcessCount > 0 {
-			t.Errorf("UnrepairedCount exceeded the missing segments by %d, expected 0", maxExcessCount)
-		}
-	})
+	if maxExcessCount > 0 {
+		t.Errorf("UnrepairedCount exceeded the missing segments by %d, expected 0", maxExcessCount)
+	}
 }
