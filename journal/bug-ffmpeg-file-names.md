@@ -45,6 +45,9 @@ Real ffmpeg 9 sent 15 files of two variants in each of 122 generated namings: te
 With `vod`, 03ac1ae5 saves one variant, often mixed with files of the other. Two of the five others, `720p` beside `720p60`, have all files and one discontinuity.
 Three have a name like a date directly before a `-strftime` time, which the mask takes for that date's time of day. They lose nearly all files, as at 03ac1ae5. `TestDateLikeNameBeforeATimeIsMatched` is the expected failure.
 
+That table held in three of four runs, two of them on loaded cores. In the first, beside a browser test, five more namings lost files or had extra renditions. That is untraced.
+First files that reach different servers would look like that.
+
 **Cost.** One more file name for each such variant in the run's record. **Test:** `TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant`.
 
 ## What remains
