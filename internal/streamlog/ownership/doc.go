@@ -183,7 +183,7 @@
 //     fetch what no repair supplies, also in an unresolved range. If its source and both holders are lost, it makes a further copy.
 //     So does a former holder, while the lost holders cannot be replaced.
 //   - A drain ends once both holders of every stream list every entry of this server, and it is no unreported holder of
-//     a range.
+//     a range that a report can still change.
 //
 // A segment that expired just before both holders crashed can answer 503 instead of 410 for another Retention.
 //

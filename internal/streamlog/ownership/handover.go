@@ -73,43 +73,47 @@ func (n *Node) ListHandovers(now time.Time, isRemoved func(stream string, positi
 // dependsOnThisServer reports whether this server is a holder, has agreed to become one, or may store
 // segments that the holders do not know to be saved. hasSegments is true if it has an entry that no takedown has removed.
 func (s *stream) dependsOnThisServer(hasSegments bool) bool {
-	self := s.node.self.ID
 	if s.role != roleNone || s.access.swap != nil || s.node.now.Before(s.participant.awaitEpochUntil) {
 		return true
 	}
 	if !hasSegments {
 		return false
 	}
-	_, isUnreported := s.recoverer.findUnresolvedRange(func(r metadata.EpochRange) bool {
-		if s.isUnresolvable(r) {
-			return false
-		}
-		for key, stored := range s.window.entries {
-			if key.epoch == r.Epoch && key.position >= r.First && !stored.saved { // The holders fetch a saved one after its offer.
-				return true
-			}
-		}
-		return slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == self })
-	})
+	_, isUnreported := s.recoverer.findUnresolvedRange(s.isDrainBlockedBy)
 	return !s.access.known || isUnreported || !s.isUnassigned() && s.isNamedIn(s.record)
 }
 
-// isUnresolvable reports whether no report of this server can ever change r. Its entries of r are then all of an earlier
-// generation and not known to be saved, and the other holder, which alone could know that, has been removed.
+// isDrainBlockedBy reports whether the resolution of r may need the report or an entry of this server.
+func (s *stream) isDrainBlockedBy(r metadata.EpochRange) bool {
+	if s.isUnresolvable(r) {
+		return false
+	}
+	for key, stored := range s.window.entries {
+		if key.epoch == r.Epoch && key.position >= r.First && !stored.saved { // The holders fetch a saved one after its offer.
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == s.node.self.ID })
+}
+
+// isUnresolvable reports whether no report of this server can ever change r. Its entries of r, if any, are then all of an earlier
+// generation and not known to be saved. The other holder, which alone could know that, has been removed or has answered without entries.
 func (s *stream) isUnresolvable(r metadata.EpochRange) bool {
+	self := s.node.self.ID
 	for _, holder := range r.UnreportedHolders {
-		if _, isRegistered := s.node.membership.GetRoster().GetMember(holder.ID); isRegistered && holder.ID != s.node.self.ID {
+		_, isRegistered := s.node.membership.GetRoster().GetMember(holder.ID)
+		if isRegistered && holder.ID != self && !s.recoverer.isReportEmpty[epochHolder{r.Epoch, holder.ID}] {
 			return false
 		}
 	}
-	hasEntry := false
+	isOwnReportEmpty := s.recoverer.isReportEmpty[epochHolder{r.Epoch, self}]
 	for key, stored := range s.window.entries {
 		if key.epoch == r.Epoch && key.position >= r.First {
 			if stored.saved || key.position > s.node.minNumber {
 				return false
 			}
-			hasEntry = true
+			isOwnReportEmpty = true
 		}
 	}
-	return hasEntry && len(r.UnreportedHolders) > 1
+	return isOwnReportEmpty && len(r.UnreportedHolders) > 1
 }

@@ -21,10 +21,17 @@ type recoverer struct {
 	resolution      *resolution // Nil until an unreported holder or a retried upload extends the known tail of an unresolved range.
 	nextTailQueryAt time.Time
 	// unresolvedSince has, by epoch, when this server has learned of each unresolved range.
-	unresolvedSince  map[uint64]time.Time
+	unresolvedSince map[uint64]time.Time
+	// isReportEmpty is true for each unreported holder whose last answer to this draining server could not change its range.
+	isReportEmpty    map[epochHolder]bool
 	inspectUntil     time.Time
 	nextInspectAt    time.Time
 	inspectionTicket ticket
+}
+
+type epochHolder struct {
+	epoch uint64
+	id    cluster.NodeID
 }
 
 func (rc *recoverer) enterEpoch(previous metadata.StreamRecord) {

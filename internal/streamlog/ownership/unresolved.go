@@ -74,10 +74,17 @@ func (rc *recoverer) findInterruptedRange(broadcastID string) (metadata.EpochRan
 // be running, and no seal has stopped it, so the query also makes it read the record.
 func (rc *recoverer) queryUnreportedHolders() {
 	s := rc.stream
-	if s.role != roleOwner || rc.resolution != nil || s.node.now.Before(rc.nextTailQueryAt) {
+	if (s.role != roleOwner && !s.node.draining) || rc.resolution != nil || s.node.now.Before(rc.nextTailQueryAt) {
 		return
 	}
 	rc.nextTailQueryAt = s.node.now.Add(tailQueryInterval)
+	if s.role != roleOwner { // Only isUnresolvable uses the answers.
+		awaited, _ := rc.findUnresolvedRange(s.isDrainBlockedBy)
+		for _, formerHolder := range awaited.UnreportedHolders {
+			rc.sendTailQuery(formerHolder, awaited.Epoch, 0)
+		}
+		return
+	}
 	for _, r := range s.record.Ranges {
 		if r.Unresolved && r.Last > s.window.expiredThrough {
 			// Numbers expire in ascending order, so a retry of a lower one can keep the range beyond its own expiry.
@@ -97,10 +104,9 @@ func (rc *recoverer) queryUnreportedHolders() {
 func (rc *recoverer) handleFormerHolderReport(from cluster.NodeID, epoch uint64, report *tailReport) {
 	r, found := rc.findUnresolvedRange(func(r metadata.EpochRange) bool { return r.Epoch == epoch })
 	isUnreported := slices.ContainsFunc(r.UnreportedHolders, func(formerHolder metadata.Holder) bool { return formerHolder.ID == from })
-	if !found || !isUnreported || rc.stream.role != roleOwner || rc.resolution != nil {
+	if !found || !isUnreported {
 		return
 	}
-	rc.stream.activity.adoptReportedIdleTime(r, report)
 	reported := resolution{epoch: epoch}
 	if report.hasEntries || len(r.UnreportedHolders) == 1 {
 		reported.formerHolder = from
@@ -108,7 +114,18 @@ func (rc *recoverer) handleFormerHolderReport(from cluster.NodeID, epoch uint64,
 	if report.newest != nil && report.newest.GetPosition() >= r.First {
 		reported.tail = report.newest
 	}
-	if reported.formerHolder != "" || reported.tail != nil {
+	isEmpty := reported.formerHolder == "" && reported.tail == nil
+	if rc.stream.node.draining {
+		if rc.isReportEmpty == nil {
+			rc.isReportEmpty = make(map[epochHolder]bool)
+		}
+		rc.isReportEmpty[epochHolder{epoch, from}] = isEmpty
+	}
+	if rc.stream.role != roleOwner || rc.resolution != nil {
+		return
+	}
+	rc.stream.activity.adoptReportedIdleTime(r, report)
+	if !isEmpty {
 		rc.resolution = &reported
 	}
 }
