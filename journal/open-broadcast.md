@@ -25,6 +25,8 @@ Two first attempts failed on real processes:
 
 The 8 s after a takeover were 6 s for an upload to find the new owner, plus 2 s. A heartbeat tries another server after 1 s, and its backoff is now at most 1 s, so an opened broadcast gets 3 s.
 In virtual time the wait fell from 7.99 s to at most 3 s. The cost: a competitor replaces an active encoder whose heartbeats miss the new owner for 3 s.
+`TestEncoderOutlastsLostHeartbeatsInAFailover` is the expected failure: in virtual time, the competitor succeeds 3.4 s after the owner's stop. With the 6 s of an upload it is refused during a loss of 5 s, but
+the successor of a dead encoder then waits 8.4 s instead of 3.4. The owner cannot distinguish that reconnection from a competitor, because both have the key and a new broadcast ID. So the 3 s stay.
 Slots are [no longer admitted again](rise-in-bitrate.md) at a rise.
 
 ## The first segment needs no etcd

@@ -10,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/client"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const longSegmentDuration = 8300 * time.Millisecond
@@ -122,6 +123,36 @@ func TestOpenedBroadcastStaysProtectedAcrossAFailover(t *testing.T) {
 		}
 		encoder.expectPublished(t, 100, 0, 3)
 	})
+}
+
+// To the new owner, the second open request looks like the first encoder's own reconnection (journal/open-broadcast.md).
+func TestEncoderOutlastsLostHeartbeatsInAFailover(t *testing.T) {
+	for heartbeatLossTime, isKnownIssue := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
+		runInBubble(t, func(t *testing.T) {
+			c := startCluster(t, 1, 3)
+			c.servers[0].publishSegments(t, 0, 0)
+			bystander := c.getBystander()
+			encoder := bystander.connectEncoder(t)
+			encoder.expectPublished(t, 100, 0, 2)
+			owner, _ := c.getHolders()
+			owner.stop()
+			stoppedAt := time.Now()
+			encoder.isUnresponsive.Store(true)
+			time.AfterFunc(heartbeatLossTime, func() { encoder.isUnresponsive.Store(false) })
+			_, err := bystander.openPublisher(t, testKey)
+			assertRefused := func(t testing.TB) {
+				if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Type != api.ProblemStreamBusy {
+					t.Errorf("second OpenBroadcast = %v after %v with heartbeats lost for %v, expected %s",
+						err, time.Since(stoppedAt), heartbeatLossTime, api.ProblemStreamBusy)
+				}
+			}
+			if isKnownIssue {
+				knownissue.ExpectFailure(t, assertRefused)
+			} else {
+				assertRefused(t)
+			}
+		})
+	}
 }
 
 func TestOpenedBroadcastContinuesAfterItsTimeout(t *testing.T) {
