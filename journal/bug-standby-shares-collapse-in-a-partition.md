@@ -51,7 +51,10 @@ A constant 4% was not kept, because it would give every raid four times as much 
 
 **Why it was undone.** A mass departure counted as turnover, so a raid could then take that larger share. Simulations of `peak-region-lost-in-raid` and `peak-region-cut-off` had shown no change.
 An independent, model-run test of admission ran real processes: 12 full servers, a departure of 30% of the largest audience, and then a region's kill during a raid.
-In five seeds, 138, 107, 77, 93 and 95 of 470 displaced viewers stayed unserved, against 94, 89, 74, 60 and 85 with the constant, and 6 without the raid. Admitted viewers precede joins, so the constant is back. Seed 1 then left 91.
+In five seeds, 138, 107, 77, 93 and 95 of 470 displaced viewers stayed unserved, against 94, 89, 74, 60 and 85 with the constant, and 6 without the raid. Admitted viewers precede joins, so the constant is back.
+**A repetition did not confirm that difference.** On a busy machine, alternating, the attempt left 75, 129, 81, 71 and 93, and the constant 119, 93, 95, 98 and 94. Earlier runs of seeds 1 to 3 with the constant left 91, 118 and 54,
+so the noise exceeds the effect. Simulated with seeds 1 to 10, the attempt left 1,069 in all and the constant 998, which was better in five seeds and worse in one.
+So the gain is about 7% of the unserved viewers, and the cost is the refused joins above. A fifth of the displaced viewers stays unserved with either rule; why was not traced.
 A cap by the rate of joins before the surge was not built: a raid that starts before the fault raises that rate too.
 
 **Tests.** `TestSurgeOfDisplacedViewersKeepsARaidOutAfterAMassDeparture` fails with the attempt. `TestSurgeOfDisplacedViewersAdmitsTheJoinsOfASteadyAudience` is an expected failure.
