@@ -103,3 +103,37 @@ func TestStartsOnCoresWithRoomAreNotSlowed(t *testing.T) {
 		t.Errorf("after a saturation of 1 s the last start is at %v, expected at most %v", actual, expected+time.Second)
 	}
 }
+
+// Six servers share one core, so each is saturated at a sixth of its MaxCores.
+func TestStartsOnASharedCoreStayNearItsCapacity(t *testing.T) {
+	const grantedCores, capacityCount, offeredRate = 1.0 / 6, 800, 40
+	var overload overloadState
+	now, streamCount := time.Now(), capacityCount
+	observeLoad := func(duration time.Duration, isSaturated bool) (acceptedCount int) {
+		for range duration / ownership.TickInterval {
+			now = now.Add(ownership.TickInterval)
+			usage := cpu.Usage{UsedCores: grantedCores * float64(streamCount) / capacityCount, MaxCores: 1}
+			overload.observeTick(now, serverLoad{streamCount: streamCount, usage: usage, isSaturated: isSaturated})
+			for range offeredRate * ownership.TickInterval / time.Second {
+				if overload.checkStart(testStream) == nil {
+					acceptedCount++
+				}
+			}
+		}
+		return acceptedCount
+	}
+	observeLoad(utilizationPeriod, true)
+	if actual, expected := observeLoad(10*time.Second, false), 10*minSharedStartRate; actual < expected-1 || actual > expected {
+		t.Errorf("%d starts are accepted in 10 s at the use of the saturation, expected %d", actual, expected)
+	}
+	streamCount = capacityCount / 4
+	if actual, expected := observeLoad(5*time.Second, false), 5*offeredRate; actual != expected {
+		t.Errorf("%d starts are accepted at a quarter of that use, expected %d", actual, expected)
+	}
+	streamCount = capacityCount
+	observeLoad(maxStartRetryDelay, false)
+	observeLoad(utilizationPeriod/2, true)
+	if actual, expected := observeLoad(5*time.Second, false), 5*offeredRate; actual != expected {
+		t.Errorf("%d starts are accepted after a later, short saturation, expected %d", actual, expected)
+	}
+}
