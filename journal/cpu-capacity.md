@@ -56,7 +56,20 @@ Three servers with 400 streams each shared a core with busy loops, and 20 broadc
 | 8 | Not run | 20 in 0.5 s | 0.48 s |
 | 12 | Not run | 0 | 2.3 s |
 
-The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated. In a later test of that layout, late saves [exceeded those before the reserve](bug-regressions-at-becdeae6.md).
+The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated.
+
+**Starts then overloaded shared cores.** Another such test found more late saves than before the reserve. Between two shortages, each of six servers took the others' five sixths of the core for spare time.
+Now a server that has lacked CPU time for 2 s in all takes its use at that time for its capacity, until 30 s after the last shortage. It still starts 2 broadcasts a second, because the other processes may have ended.
+3,200 broadcasts on 6 servers and one core, in runs that are invalid because viewers wait for refused streams, on a busy machine:
+
+| Build | Late saves in each run | Dropped uploads |
+|---|---|---|
+| Without that rule | 17,192; 10,496 | 331; 291 |
+| Counting only `IsSaturated`, and not the delay of the event queue | 17,430; 1,565 | 173; 285 |
+| **Counting both** | 84; 264; 3,165 | 30; 67; 131 |
+
+The core still fills, because nothing limits the starts before the first shortage. 1,200 broadcasts that fit had no violation, and a first save's p99 of 0.7 s. Beside 5 and 8 busy loops, 20 starts took 0.2 and 0.4 s.
+The cost: after a pause of 0.3 s beside `SCHED_IDLE` loops they took 3.2 s instead of 0.1 s (one run each).
 
 **ffmpeg runs did not start at a refusing server, although others had room.** Their files avoided it only as a slow server, and slowness is ignored if over a third of a region reports it.
 A reported flag, `RefusesStarts`, had no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
@@ -71,5 +84,5 @@ and those servers counted 159 refusals. With it, all saved 12 of 12 files, witho
 
 ## Tests
 
-`TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
+`TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestStartsOnASharedCoreStayNearItsCapacity`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
 `TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestUsageIsTheMeanOfOneSegmentDuration` and `TestQuotaLimitsTheCoresAndMayChange`.

@@ -43,6 +43,8 @@ The target is 10 s from 85%. The two misses:
 
 **With a third of the CPU time, nearly nothing is saved** until the shortage ends. In a profile of an overload, ticks, pongs and `held-streams.json` took 37% of the CPU time, and they grow with the streams, not with the saves.
 Visiting only the streams that have a due timer would remove most of that.
+That is not the only cause. `TestOverloadedServersSaveASixthInTime` gives only saves a cost, in virtual time. At 240% of the holders' time it had none of 600 saves in time,
+and in four of five runs at most 10 within the backlog limit. It does not cover the recovery. No fix was tried.
 
 ## Twice the capacity
 

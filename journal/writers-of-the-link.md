@@ -47,6 +47,9 @@ A start on a server with viewers visits its streams once, and asks the directory
 
 ## What remains
 
+An ingress opens a broadcast before it knows the bitrate, so that start still counts as `max-bitrate-mbps` (`TestOpeningFitsOnAFullLink`).
+A check at its first upload instead was not built: it would refuse an encoder that has been accepted, and could no longer choose another owner.
+
 By the code, and not run: a stream that still has holders starts its next broadcast without the check, and so does a failover. A start is checked only against other servers' reports, so simultaneous starts can count on the same room.
 
 Tests: `TestDocumentsGetOnlyTheLinkTimeThatViewersLeave`, `TestIdleServerSendsThePageAndItsScriptsWithoutDelay`, `TestUploadsThatAreNotSavedLoseTheirPriorityAtTheForwardingServer`,

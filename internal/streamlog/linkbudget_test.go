@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // fullLink has no capacity for window fetches.
@@ -100,6 +101,26 @@ func TestOnlyAStartIsRefusedForTheLink(t *testing.T) {
 		c.servers[0].publishSegments(t, 0, 0)
 		server.expectSaved(t, "a", 0, http.StatusOK, 1)
 		server.publishSegments(t, 1, 1)
+	})
+}
+
+// An ingress opens a broadcast before it knows the bitrate.
+func TestOpeningFitsOnAFullLink(t *testing.T) {
+	var err error
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		for _, server := range c.servers {
+			c.restartWithOptions(server, func(options *Options) {
+				options.HasRoomForSaves = func(_ context.Context, saveBps int64) bool { return saveBps <= testBitrateBps/2 }
+			})
+		}
+		c.servers[0].publishSegments(t, 0, 0)
+		_, err = c.servers[1].OpenBroadcast(t.Context(), "opened", testKey, "a")
+	})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if err != nil {
+			t.Errorf("opening = %v, expected success, as for the upload of a small segment", err)
+		}
 	})
 }
 
