@@ -58,20 +58,21 @@ type vodNaming struct {
 
 // uploadTwoVariants sends the files of naming, and then the playlists. It returns an error unless each variant is one rendition
 // that has its own files in order, and no discontinuity.
-func uploadTwoVariants(t *testing.T, naming vodNaming, bodies []string) (failure error) {
+// selectServer is called once before the files with each index.
+func uploadTwoVariants(t *testing.T, naming vodNaming, bodies []string, selectServer func(c *hlsCluster, index int) int) (failure error) {
 	nullPacket := "\x47\x1f\xff\x10" + strings.Repeat("\xff", 184)
 	getBody := func(variant, index int) string { return bodies[index] + strings.Repeat(nullPacket, variant) }
 	runWithHLSCluster(t, func(c *hlsCluster) {
 		var entries [2]string
 		for index := range len(bodies) {
-			createdAt := time.Date(2027, time.January, 31, 23, 59, 50+2*index, 0, time.UTC)
+			createdAt, server := time.Date(2027, time.January, 31, 23, 59, 50+2*index, 0, time.UTC), selectServer(c, index)
 			for variant, prefix := range naming.prefixes {
 				name := fmt.Sprintf("%s%d.ts", strings.ReplaceAll(prefix, "TIME", createdAt.Format("20060102150405")), naming.startNumber+index)
 				entries[variant] += "#EXTINF:2.0,\n" + name + "\n"
-				c.pending.Go(func() { c.putFile(0, "1/"+name, getBody(variant, index)) })
+				c.pending.Go(func() { c.putFile(server, "1/"+name, getBody(variant, index)) })
 				if index == len(bodies)-1 {
 					playlist := fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n%s#EXT-X-ENDLIST\n", naming.startNumber, entries[variant])
-					c.pending.Go(func() { c.putFile(0, "1/"+prefix+".m3u8", playlist) })
+					c.pending.Go(func() { c.putFile(server, "1/"+prefix+".m3u8", playlist) })
 				}
 			}
 			time.Sleep(2 * time.Second)
@@ -121,7 +122,7 @@ func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
 		{[2]string{"0", "1"}, 0}, {[2]string{"out_0", "out_1"}, 10}, {[2]string{"cam01", "cam11"}, 0},
 		{[2]string{"2048_1024_", "2000_1010_"}, 0}, {[2]string{"v0-TIME-", "v1-TIME-"}, 0},
 	} {
-		if err := uploadTwoVariants(t, naming, bodies); err != nil {
+		if err := uploadTwoVariants(t, naming, bodies, func(*hlsCluster, int) int { return 0 }); err != nil {
 			t.Errorf("%+v: %v", naming, err)
 		}
 	}

@@ -64,6 +64,11 @@ func parseFileName(name string) fileName {
 	return fileName{name, maskTimes(prefix) + "%d" + path.Ext(name), index}
 }
 
+// getPatternWithTimes returns the pattern by which release 03ac1ae5 has identified the file's variant.
+func (n fileName) getPatternWithTimes() string {
+	return strings.TrimRight(getStem(n.name), decimalDigits) + "%d" + path.Ext(n.name)
+}
+
 // file is a complete segment file. Only its request uses it.
 type file struct {
 	fileName
@@ -79,6 +84,7 @@ type file struct {
 	// predecessor is the previous file of the run if this server has just saved it, and otherwise nil.
 	predecessor          *file
 	hasMissedInitSection bool
+	isVariantAssumed     bool // In this attempt, neither the record nor the window shows the run's variant.
 	isMeasured           bool // By the estimator of its rendition.
 	receivedAt           time.Time
 	// rendition is empty unless the run has renditions. index is then the media sequence number.
@@ -165,6 +171,11 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *deta
 	})
 	if err == nil {
 		go r.removeBlockedIndexes(ctx, f.index)
+		if f.isVariantAssumed { // The owner has confirmed it. If the write fails, the window shows it.
+			update, cancel := context.WithTimeout(ctx, optionalRecordTimeout)
+			defer cancel()
+			_ = r.updateRecord(update, func(record *metadata.EncoderRecord) error { return selectVariant(record, f) })
+		}
 		if response.isHeld.Load() { // The files behind it have waited for the same outage.
 			r.recordOutage()
 			timing.SleepFor(ctx, heldFileInterval)
@@ -241,6 +252,8 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 	} else if f.rendition == "" && hasProblemType(err, api.ProblemInvalidRequest) {
 		if r.refreshRecord(ctx); r.getRecord().HasRenditions() {
 			err = errHasRenditions
+		} else if f.isVariantAssumed {
+			err = errVariantUnknown
 		}
 	}
 	return result, err

@@ -49,18 +49,55 @@ func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.Enc
 	}
 	if matches := slices.DeleteFunc(slices.Clone(known), func(other metadata.EncoderRendition) bool { return !isSame(other) }); len(matches) > 0 {
 		return selectClosestVariant(variant.FilePrefix, matches...).Name
-	} else if variant.Playlist == "" && variant.FilePrefix == "" { // It is recovered from the window.
+	} else if isRecovered(variant) {
 		return variant.Name
 	}
-	source := cmp.Or(variant.Playlist, strings.TrimRight(variant.FilePrefix, "_-./")+".m3u8")
-	name := cmp.Or(invalidNamePattern.ReplaceAllString(genericPlaylistPattern.ReplaceAllString(source, ""), "-"), "-")
-	shorten := func(name string) string { return name[max(len(name)-segment.MaxRenditionNameBytes, 0):] }
-	distinctName := shorten(fmt.Sprintf("%s-%08x", name, crc32.ChecksumIEEE([]byte(source))))
-	index := findRendition(known, shorten(name))
-	if findRendition(known, distinctName) >= 0 || (index >= 0 && known[index].Playlist+known[index].FilePrefix != "") {
+	name, distinctName := deriveNames(variant)
+	index := findRendition(known, name)
+	if findRendition(known, distinctName) >= 0 || (index >= 0 && !isRecovered(known[index])) {
 		return distinctName
 	}
-	return shorten(name)
+	// With vod, the prefix, possibly without its final zeros, has named the rendition before its playlist arrives.
+	for prefix, isCandidate := variant.FilePrefix, index < 0; isCandidate; prefix, isCandidate = strings.CutSuffix(prefix, "0") {
+		if recovered, found := findRecoveredRendition(known, prefix); found {
+			return recovered.Name
+		}
+	}
+	return name
+}
+
+// deriveNames returns the name that follows from the playlist of variant, or else from its FilePrefix, without and with a checksum.
+func deriveNames(variant metadata.EncoderRendition) (name, distinctName string) {
+	source := cmp.Or(variant.Playlist, strings.TrimRight(variant.FilePrefix, "_-./")+".m3u8")
+	name = cmp.Or(invalidNamePattern.ReplaceAllString(genericPlaylistPattern.ReplaceAllString(source, ""), "-"), "-")
+	shorten := func(name string) string { return name[max(len(name)-segment.MaxRenditionNameBytes, 0):] }
+	return shorten(name), shorten(fmt.Sprintf("%s-%08x", name, crc32.ChecksumIEEE([]byte(source))))
+}
+
+// isRecovered reports whether only the window describes rendition.
+func isRecovered(rendition metadata.EncoderRendition) bool {
+	return rendition.Playlist == "" && rendition.FilePrefix == ""
+}
+
+// findRecoveredRendition returns the recovered rendition whose name follows from filePrefix. It prefers one with the same times.
+func findRecoveredRendition(known []metadata.EncoderRendition, filePrefix string) (rendition metadata.EncoderRendition, found bool) {
+	name, distinctName := deriveNames(metadata.EncoderRendition{FilePrefix: filePrefix})
+	maskName := func(name string) string { return timePattern.ReplaceAllLiteralString(name, "%T") }
+	var matches []metadata.EncoderRendition
+	for _, other := range known {
+		switch {
+		case filePrefix == "" || !isRecovered(other):
+		case other.Name == distinctName:
+			return other, true
+		case maskName(other.Name) == maskName(name):
+			other.FilePrefix = other.Name
+			matches = append(matches, other)
+		}
+	}
+	if len(matches) == 0 {
+		return rendition, false
+	}
+	return known[findRendition(known, selectClosestVariant(name, matches...).Name)], true
 }
 
 // selectClosestVariant returns the first of variants whose FilePrefix shares the most leading bytes with name, and has the fewest others.
@@ -120,9 +157,20 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 			variants = append(variants, variant)
 		}
 	}
-	for _, entries := range r.listings.byPlaylist { // A recovered record has no prefixes.
+	// A recovered record has no prefixes. The playlist of a rendition shows that, or else its name does.
+	var listed []metadata.EncoderRendition
+	for _, entries := range r.listings.byPlaylist {
 		last := entries[len(entries)-1]
-		variants, newest = append(variants, last.describeVariant(known)), max(newest, int64(last.getIndex(known)))
+		listed, newest = append(listed, last.describeVariant(known)), max(newest, int64(last.getIndex(known)))
+	}
+	variants = append(variants, listed...)
+	if stem := getStem(name); slices.ContainsFunc(known, isRecovered) {
+		for length := len(strings.TrimRight(stem, decimalDigits)); length < len(stem); length++ {
+			if variant, found := findRecoveredRendition(known, stem[:length]); found && findRendition(listed, variant.Name) < 0 {
+				variant.FilePrefix = stem[:length]
+				variants = append(variants, variant)
+			}
+		}
 	}
 	for _, saved := range r.lastSaved {
 		if saved.rendition != "" {

@@ -42,6 +42,11 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {
 			return newUnlistedProblem(f.name)
 		}
+		if position := findRendition(record.Renditions, variant.Name); position >= 0 && isRecovered(record.Renditions[position]) {
+			if err := r.checkRecoveredIndex(ctx, f, variant.Name, index); err != nil {
+				return err
+			}
+		}
 		f.listing.initSection = variant.InitSection
 	}
 	// The file leaves the queue of the others first, because its declaration waits for theirs.
@@ -61,14 +66,11 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 func (r *run) findRenditions(ctx context.Context, f *file) error {
 	isFirst := f.isFirst || f.listing.isOnlyFile
 	if !isFirst {
-		if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
-			if err := r.recoverRenditions(ctx); err != nil && r.getRecord().Variant.FilePattern == "" {
-				return err
-			}
-		}
-		if record := r.getRecord(); record.HasRenditions() || record.Variant.FilePattern != "" {
+		if r.refreshRecord(ctx); r.getRecord().HasRenditions() {
 			return nil
-		} else if _, hasStarted, err := r.findNewestUpload(ctx, r.getRunID(f.pattern), ""); hasStarted || err != nil {
+		} else if hasStarted, err := r.recoverRecord(ctx, f); r.getRecord().Variant.FilePattern != "" {
+			return nil
+		} else if hasStarted || err != nil {
 			return err
 		}
 	}

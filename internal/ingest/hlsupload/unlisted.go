@@ -152,6 +152,15 @@ func (r *run) storeUnlistedVariants(ctx context.Context, f *file) error {
 	if len(variants) < 2 {
 		return nil
 	}
+	// The first files at this server may be later ones of the run.
+	if !f.isFirst && !r.getRecord().HasRenditions() {
+		if r.refreshRecord(ctx); !r.getRecord().HasRenditions() {
+			_, _ = r.recoverRecord(ctx, f) // The window may be unavailable until these files start a broadcast.
+		}
+	}
+	if r.hasRenditionForEach(variants) {
+		return nil
+	}
 	if f.needsInitSection() {
 		if len(r.getRecord().InitSections) < len(variants) {
 			r.refreshRecordFor(ctx, f)
@@ -166,6 +175,19 @@ func (r *run) storeUnlistedVariants(ctx context.Context, f *file) error {
 		r.offerVariant(variant)
 	}
 	return r.storeOffers(ctx)
+}
+
+// hasRenditionForEach reports whether the FirstStem of each of variants matches another rendition of the record.
+func (r *run) hasRenditionForEach(variants []metadata.EncoderRendition) bool {
+	names := make(map[string]bool)
+	r.readState(func() {
+		for _, variant := range variants {
+			if matched, _, found := r.matchFileName(variant.FirstStem + ".ts"); found {
+				names[matched.Name] = true
+			}
+		}
+	})
+	return len(names) == len(variants)
 }
 
 func newUnmatchedSectionProblem(fileName string) error {

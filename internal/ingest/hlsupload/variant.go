@@ -3,6 +3,7 @@ package hlsupload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/metadata"
 )
+
+// errVariantUnknown repeats the attempt of a file whose assumed variant the owner has refused.
+var errVariantUnknown = errors.New("neither etcd nor the window shows the variants of the run")
 
 func newVariantProblem(fileName string) error {
 	return api.NewInvalidRequest("file %.60q belongs to a second variant, expected names that differ only in a date and their final number, "+
@@ -27,7 +31,7 @@ func (r *run) admitFile(ctx context.Context, f *file) (initSection []byte, err e
 	r.renewRecord(ctx)
 	if record := r.getRecord(); record.Refusal != "" {
 		return nil, r.newRefusal(record.Refusal)
-	} else if f.rendition == "" {
+	} else if f.rendition == "" && !f.isVariantAssumed {
 		if err := r.checkOnlyVariant(ctx, record, f); err != nil {
 			return nil, err
 		}
@@ -48,9 +52,14 @@ func (r *run) loadVariant(ctx context.Context, f *file) error {
 	if f.predecessor == nil && (!f.isFirst || f.hasMissedInitSection) {
 		r.refreshRecordFor(ctx, f)
 	}
-	if lacksVariant() && !f.isFirst {
-		// Only a missing section needs the window. The owner checks the variant.
-		if err := r.recoverVariant(ctx, f); err != nil && f.needsInitSection() && len(r.getRecord().InitSections) == 0 {
+	if f.isVariantAssumed = false; lacksVariant() && !f.isFirst {
+		switch _, err := r.recoverRecord(ctx, f); {
+		case err == nil || !lacksVariant():
+		case !f.needsInitSection():
+			// The window may be unavailable until a file starts a broadcast. The variant is stored once the owner has accepted it.
+			f.isVariantAssumed = true
+			return nil
+		case len(r.getRecord().InitSections) == 0:
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 // The window repeats what the record says about a run. So a run continues at another server while etcd is down, or has lost the record.
+// Each request that finds no variant in the record of a started run calls recoverRecord before it selects one.
 
 // findNewestUpload returns the newest segment of a rendition, or of the only one for "". found is true if that is of the run with id.
 // After an error it is unknown whether the run has started.
@@ -42,29 +43,34 @@ func (r *run) readSavedInitSection(ctx context.Context, rendition string, number
 	return bytes.Clone(initSection), nil
 }
 
-// recoverRenditions takes the renditions from the newest segment, if that is of the run.
-func (r *run) recoverRenditions(ctx context.Context) error {
-	newest, found, err := r.findNewestUpload(ctx, r.getRunID(""), "")
-	if r.recordFailure(err); found {
+// recoverRecord takes the run's variants from its newest segment: all renditions, or else the only variant with its initialization
+// section, if that is the variant of f. hasStarted is true in both cases.
+func (r *run) recoverRecord(ctx context.Context, f *file) (hasStarted bool, err error) {
+	newest, hasRenditions, err := r.findNewestUpload(ctx, r.getRunID(""), "")
+	if r.recordFailure(err); hasRenditions {
 		r.updateState(func() {
-			r.record.Renditions = nil
-			for _, declared := range newest.Renditions.ListRenditions() {
-				r.record.Renditions = append(r.record.Renditions, metadata.EncoderRendition{Rendition: declared})
+			if !r.record.HasRenditions() { // Another file may have read or recovered them meanwhile.
+				r.record.Renditions = nil
+				for _, declared := range newest.Renditions.ListRenditions() {
+					r.record.Renditions = append(r.record.Renditions, metadata.EncoderRendition{Rendition: declared})
+				}
 			}
 		})
+		return true, nil
 	}
-	return err
+	for _, pattern := range []string{f.pattern, f.getPatternWithTimes()} {
+		if strings.HasPrefix(newest.BroadcastID, r.getRunID(pattern).GetBroadcastPrefix()) {
+			return true, r.recoverVariant(ctx, f, pattern, newest.Number)
+		}
+	}
+	return false, err
 }
 
-// recoverVariant takes the only variant and its initialization section from the newest segment, if that is of the run and the variant of f.
-func (r *run) recoverVariant(ctx context.Context, f *file) error {
-	newest, found, err := r.findNewestUpload(ctx, r.getRunID(f.pattern), "")
-	if r.recordFailure(err); !found {
-		return err
-	}
+// recoverVariant gives the record the variant with pattern, and the initialization section of its segment with number.
+func (r *run) recoverVariant(ctx context.Context, f *file, pattern string, number uint64) error {
 	var initSections map[string][]byte
 	if f.needsInitSection() {
-		initSection, err := r.readSavedInitSection(ctx, "", newest.Number)
+		initSection, err := r.readSavedInitSection(ctx, "", number)
 		if err != nil {
 			return err
 		}
@@ -72,8 +78,23 @@ func (r *run) recoverVariant(ctx context.Context, f *file) error {
 	}
 	r.updateState(func() {
 		if r.record.Variant.FilePattern == "" && !r.listings.hasSeveralPlaylists() {
-			r.record.Variant, r.record.InitSections = metadata.EncoderVariant{FilePattern: f.pattern, Playlist: f.listing.playlist}, initSections
+			r.record.Variant, r.record.InitSections = metadata.EncoderVariant{FilePattern: pattern, Playlist: f.listing.playlist}, initSections
 		}
 	})
 	return nil
+}
+
+// checkRecoveredIndex refuses the unlisted file f of a recovered rendition if index, which is the final number of its name, is far above
+// the run's newest. That number may be a time, where the run's indexes are media sequence numbers.
+func (r *run) checkRecoveredIndex(ctx context.Context, f *file, rendition string, index uint64) error {
+	const maxSkipCount = 1000
+	var lastSaved *file
+	if r.readState(func() { lastSaved = r.lastSaved[rendition] }); lastSaved != nil && index <= lastSaved.index+maxSkipCount {
+		return nil
+	}
+	newest, found, err := r.findNewestUpload(ctx, r.getRunID(""), "")
+	if r.recordFailure(err); found && index > newest.Index+maxSkipCount {
+		return newUnlistedProblem(f.name)
+	}
+	return err
 }
