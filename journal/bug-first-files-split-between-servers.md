@@ -18,12 +18,13 @@ The split did not show in the control, nor with a GOP of 2.5 s. With a GOP of 3.
 ## Fix
 
 The flag is removed, and so is the slowness that a server reported while it limited starts, which changed the same order and also turned viewers away. A directory node now learns of refusals only from responses.
-Instead, a server that refuses a start asks up to three random servers, nearest regions first, and forwards the request to one that admits it. That server becomes the owner.
+Instead, a server without CPU time for the start of an ffmpeg run asks up to three random servers, nearest regions first, and forwards the request to one that admits it. That server becomes the owner.
 
 | Rule | Reason |
 |---|---|
 | The question has no body, and a server asks at most 50 times a second | A refusal must stay cheap if all servers are full |
-| A direct upload is delegated only if the server's own link has room | Its publisher may stay, and forwarding costs the link as much as saving. A directory node sends later uploads to the owner |
+| A start is delegated only if both servers' links have room | The later files may take the same path, and forwarding costs the link as much as saving |
+| Only ffmpeg's files are delegated | Other publishers retry elsewhere. An opening reserves nothing at its forwarder, and precedes the key check |
 | An unlisted file from a directory node is delegated only once the run's first files are complete | Once the stream has an owner, the other variants' first files would go there. In virtual time, 6 of 12 files were lost without this rule |
 
 | Real processes, one run each | becdeae6 | After |
@@ -37,7 +38,24 @@ Instead, a server that refuses a start asks up to three random servers, nearest 
 **Costs.** A delegated start takes a read of etcd and at least two calls more. With `vod` it waits for the run's second file. A server without CPU time still forwards every file of an ffmpeg that knows only that server.
 By reading, a server that becomes or stops being [slow](slow-servers.md) between two first files still changes the order.
 
+## The first version dropped viewers
+
+It also delegated openings and native uploads, and skipped the forwarder's link check for openings and for requests of a directory node. The premise was that later uploads go to the owner.
+But a directory node sends none to an owner in another region, and a publisher need not follow an opening's result. An independent, model-run test of starts at full servers found three regressions.
+
+| Real processes | First version | Now, one run each |
+|---|---|---|
+| Viewers of 132 that nine starts of 6 Mbit/s disrupt, through a directory node | 77 and 66 | 0, and the starts are refused |
+| The same after an opening at a full server | 125 | 0, and the starts are refused |
+| First save of an ffmpeg run, while openings with a wrong key use the budget of calls | up to 7.5 s | Not run. No opening makes a call |
+
+Delegating a full link's starts within the region was not kept. Each start still sends its first files over that link, and a directory node also uses servers of other regions.
+
+**What remains.** An ffmpeg run waits at a server whose link refuses it, and loses its files, even if another server would admit it (`TestRunAtAFullLinkStartsAtAnotherServer`).
+That needs a cluster without room for the viewers that the run would displace. With two of three servers in that state, 11 of 20 runs through a directory node saved nothing. With four of five, 2 of 4 did.
+The first version started such runs, and so did the flag. A forwarder reserves the measured bitrate, so a run whose files grow can displace its viewers.
+
 ## Tests
 
-`TestRunAtAServerThatRefusesStartsKeepsAllFiles`, `TestServerWithoutCPUTimeDelegatesAStart`, `TestServerWithAFullLinkDelegatesAStartFromADirectoryNode`,
+`TestRunAtAServerThatRefusesStartsKeepsAllFiles`, `TestServerWithoutCPUTimeDelegatesAStart`, `TestServerWithAFullLinkDelegatesNoStart`,
 `TestStartIsRefusedIfItCannotBeDelegated` and `TestRefusedStartsShareABudgetOfDelegateCalls`. They replace `TestHLSFileOfANewStreamAvoidsAServerThatRefusesStarts`.

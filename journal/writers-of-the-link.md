@@ -26,12 +26,14 @@ The figures are measured on three servers of 50 Mbit/s, shaped to 54, with viewe
 ## Decisions
 
 - **A start is refused only if the viewers that it displaces cannot move.** The server asks the directory whether they fit elsewhere. A refusal by the server's own budget alone would fail a broadcaster that knows one
-  server while others are idle. Another owner helps only [if the publisher follows it](bug-first-files-split-between-servers.md), because forwarding costs the same link. A server without viewers refuses nothing.
+  server while others are idle. Another owner [does not help](bug-first-files-split-between-servers.md#the-first-version-dropped-viewers), because forwarding costs the same link. A server without viewers refuses nothing.
 - **That lookup is a new viewer's.** The first version asked as for a planned move, which finds only the region's existing replicas. An independent, model-run test then had 10 of 10 uploads refused beside an idle region,
   and beside five idle servers. A displaced viewer's lookup finds those, but may use the reserve: nine simultaneous starts then disrupted 124 of 132 viewers, against none now.
 - **It is one query without effects.** Up to 32 real lookups came first, and each charged a server as a redirect does. An independent, model-run test found that the retries of refused starts then refused joins.
   With three waiting ffmpeg runs and four free slots, 50 of 50 joins were refused, and none with the query (one run each). The directory sums the free capacity for whole viewers of the highest bitrate among those that would move.
 - **An undeclared bitrate counts as that of the first upload.** It counted as `max-bitrate-mbps`, as in the record, so a full cluster refused a start of 100 kbit/s. That now gets 201, and no viewer of 84 was affected (one run).
+  For concurrent starts it counts as the maximum, as its record will. At first it did not, and an independent, model-run test disrupted 87 and 86 of 132 viewers with nine simultaneous starts that rose to 5 Mbit/s.
+  Now three start, and no viewer is affected (`TestUndeclaredStartCountsAsTheMaximumForAConcurrentStart`).
   A broadcast whose later segments are far larger can drop viewers, as can one that raises its declaration.
 - **A forwarder judges a sender by the owner's answers.** A second copy of the owner's rate limit would miss repeats and 409s, and could refuse a valid backlog. Uploads in flight do not count, because
   concurrent renditions on a small link would lose their priority. An idle link refuses nothing.
@@ -50,7 +52,10 @@ A start on a server with viewers visits its streams once, and asks the directory
 An ingress opens a broadcast before it knows the bitrate, so that start still counts as `max-bitrate-mbps` (`TestOpeningFitsOnAFullLink`).
 A check at its first upload instead was not built: it would refuse an encoder that has been accepted, and could no longer choose another owner.
 
-By the code, and not run: a stream that still has holders starts its next broadcast without the check, and so does a failover. A start is checked only against other servers' reports, so simultaneous starts can count on the same room.
+By the code, and not run: a stream that still has holders starts its next broadcast without the check, and so does a failover.
+
+Simultaneous starts at several servers count on the same room (`TestStartsAtTwoServersShareNoRoom`). In an independent, model-run test, 15 starts of 6 Mbit/s beside 16 free slots disrupted 80 to 127 of 248 viewers, and none if 0.7 s apart.
+Charging a positive answer was not tried: a start that then finds no delegate would charge with each retry, and refuse joins again.
 
 Tests: `TestDocumentsGetOnlyTheLinkTimeThatViewersLeave`, `TestIdleServerSendsThePageAndItsScriptsWithoutDelay`, `TestUploadsThatAreNotSavedLoseTheirPriorityAtTheForwardingServer`,
 `TestSavedUploadsKeepTheirPriorityAndAreReservedAtTheForwardingServer`, `TestOnlyAStartIsRefusedForTheLink`, `TestSavesFitOnlyIfNoViewerIsDropped`,

@@ -50,7 +50,7 @@ type Upload struct {
 	RequestID uint64
 	// Run describes a file of ffmpeg, whose broadcast the owner chooses.
 	Run ownership.RunFile
-	// FollowsOwner is true if a directory node has forwarded the upload, and will send the later ones to the stream's owner.
+	// FollowsOwner is true if a directory node has forwarded a file of ffmpeg, and may send the later ones to the stream's owner.
 	FollowsOwner bool
 	// RequiresLocalStart, with FollowsOwner, forbids a start at another server, which would get the files that this one awaits.
 	RequiresLocalStart bool

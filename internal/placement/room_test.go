@@ -1,6 +1,10 @@
 package placement
 
-import "testing"
+import (
+	"testing"
+
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+)
 
 func TestQueryForRoomCountsAllOtherServersAndChargesNone(t *testing.T) {
 	f := newFixture(t, 3, DefaultSettings())
@@ -20,4 +24,21 @@ func TestQueryForRoomCountsAllOtherServersAndChargesNone(t *testing.T) {
 	if target := f.lookUp(RouteRequest{}).Target; f.findServer(target) == nil {
 		t.Errorf("target of a join after the queries = %q, expected a server of the region", target)
 	}
+}
+
+func TestStartsAtTwoServersShareNoRoom(t *testing.T) {
+	f := newFixture(t, 3, DefaultSettings())
+	f.servers[0].slotCount, f.servers[1].slotCount, f.servers[2].slotCount = 0, 0, 2
+	f.advanceTime(PlanInterval)
+	hasRoom := func(server int) bool {
+		return f.lookUp(RouteRequest{ExcludedServer: f.servers[server].id, QueriedBps: 2 * testBitrateBps}).Target != ""
+	}
+	if !hasRoom(0) {
+		t.Fatal("the first query finds no room, expected 2 free slots")
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if hasRoom(1) {
+			t.Error("the second query finds room, expected none, because the first start needs both slots")
+		}
+	})
 }

@@ -10,11 +10,12 @@ import (
 
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/metadata"
 	"bitlark.example/bitlark/internal/streamlog/logpb"
 )
 
-// A server without CPU time or link capacity for a start forwards it to a delegate: a server that admits it, and becomes the owner.
-// So no client or directory node has to know which servers refuse starts (journal/bug-first-files-split-between-servers.md).
+// ffmpeg cannot react to a refusal, so a server without CPU time forwards the start of a run to a delegate: a server that admits it,
+// and becomes the owner. Later files may take the same path, so both links need room (journal/bug-first-files-split-between-servers.md).
 
 const (
 	// One request asks maxDelegateCount servers in turn, each for delegateTimeout.
@@ -24,24 +25,9 @@ const (
 	maxDelegateCallsPerSecond = 50
 )
 
-// delegationMode says which starts a server may delegate.
-type delegationMode uint8
-
-const (
-	delegateNever delegationMode = iota
-	// delegateWithinLink is for a publisher that may stay at this server, whose link must then carry the forwarded uploads.
-	delegateWithinLink
-	delegateAlways
-)
-
-func selectDelegationMode(upload ingest.Upload) delegationMode {
-	switch {
-	case !upload.FollowsOwner:
-		return delegateWithinLink
-	case upload.RequiresLocalStart:
-		return delegateNever
-	}
-	return delegateAlways
+// mayDelegateStart is true only for files of ffmpeg. Other publishers retry elsewhere, and an opening reserves no link at its forwarder.
+func mayDelegateStart(upload ingest.Upload) bool {
+	return upload.Run.RunID != metadata.RunID{} && (!upload.FollowsOwner || !upload.RequiresLocalStart)
 }
 
 // AdmitStart applies the limits of this server to a start that another server would forward.
@@ -49,7 +35,7 @@ func (h localHolder) AdmitStart(ctx context.Context, request *logpb.StartRequest
 	refusal := h.service.overload.checkStart(request.Stream)
 	if refusal == nil {
 		var endStart func()
-		endStart, refusal = h.service.checkLink(ctx, request.Stream, request.BitrateBps)
+		endStart, refusal = h.service.checkLink(ctx, request.Stream, request.BitrateBps, request.BitrateBps)
 		time.AfterFunc(delegateTimeout, endStart) // The start counts while its request is on the way.
 	}
 	return &logpb.StartResponse{IsAdmitted: refusal == nil}, nil

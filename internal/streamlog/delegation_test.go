@@ -2,6 +2,7 @@ package streamlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/streamlog/ownership"
 )
 
 // refuseStarts restarts server with a link that has no room for a start.
@@ -41,6 +43,20 @@ func (c *testCluster) overloadServer(server *testServer, hasRoomForSaves func(co
 	return server
 }
 
+func newFirstFile() ingest.Upload {
+	upload := ingest.Upload{Stream: testStream, Key: testKey, Body: []byte("body")}
+	upload.Run.Name = 1
+	upload.BroadcastID = upload.Run.GetBroadcastPrefix()
+	return upload
+}
+
+func expectStartRefusal(t *testing.T, err error) {
+	t.Helper()
+	if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Type != api.ProblemNoCapacity {
+		t.Errorf("start = %v, expected no-capacity", err)
+	}
+}
+
 func TestServerWithoutCPUTimeDelegatesAStart(t *testing.T) {
 	for name, layout := range map[string][2]int{"own region": {1, 3}, "another region": {3, 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -48,7 +64,9 @@ func TestServerWithoutCPUTimeDelegatesAStart(t *testing.T) {
 				c := startCluster(t, layout[0], layout[1])
 				c.refuseStarts(c.servers[1])
 				entry := c.overloadServer(c.servers[0], nil)
-				entry.publishSegments(t, 0, 2)
+				if _, err := entry.UploadSegment(t.Context(), newFirstFile()); err != nil {
+					t.Fatal(err)
+				}
 				if owner, _ := c.getHolders(); owner.index != 2 {
 					t.Errorf("the owner is server %d, expected server 2, the only one with room", owner.index)
 				}
@@ -57,23 +75,22 @@ func TestServerWithoutCPUTimeDelegatesAStart(t *testing.T) {
 	}
 }
 
-func TestServerWithAFullLinkDelegatesAStartFromADirectoryNode(t *testing.T) {
+// The publisher may stay, and a directory node sends no upload to an owner in another region.
+func TestServerWithAFullLinkDelegatesNoStart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 1, 3)
-		c.refuseStarts(c.servers[1])
-		request := newUpload("a", 0, makeBody("a", 0))
+		c := startCluster(t, 2, 1)
+		entry, request := c.refuseStarts(c.servers[0]), newUpload("a", 0, makeBody("a", 0))
 		request.Header.Set(api.HeaderRequestID, "7")
-		if response := c.refuseStarts(c.servers[0]).serveRequest(request); response.Code != http.StatusCreated {
-			t.Fatalf("start = %d %s, expected 201", response.Code, response.Body)
-		}
-		if owner, _ := c.getHolders(); owner.index != 2 {
-			t.Errorf("the owner is server %d, expected server 2, the only one with room", owner.index)
-		}
+		expectProblem(t, entry.serveRequest(request), http.StatusServiceUnavailable, api.ProblemNoCapacity)
+		_, err := entry.OpenBroadcast(t.Context(), testStream, testKey, "a")
+		expectStartRefusal(t, err)
+		_, err = entry.UploadSegment(t.Context(), newFirstFile())
+		expectStartRefusal(t, err)
 	})
 }
 
 func TestStartIsRefusedIfItCannotBeDelegated(t *testing.T) {
-	for _, cause := range []string{"full link", "full servers", "local start"} {
+	for _, cause := range []string{"full link", "full servers", "local start", "native upload"} {
 		t.Run(cause, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				c := startCluster(t, 1, 2)
@@ -81,13 +98,15 @@ func TestStartIsRefusedIfItCannotBeDelegated(t *testing.T) {
 					c.overloadServer(c.servers[1], nil)
 				}
 				entry := c.overloadServer(c.servers[0], func(context.Context, int64) bool { return cause != "full link" })
-				_, err := entry.UploadSegment(t.Context(), ingest.Upload{
-					Stream: testStream, Key: testKey, BroadcastID: "a", Body: []byte("body"),
-					FollowsOwner: cause != "full link", RequiresLocalStart: cause == "local start",
-				})
-				if problem, _ := err.(*api.Problem); problem == nil || problem.Type != api.ProblemNoCapacity { //nolint:errorlint // As documented.
-					t.Errorf("start = %v, expected no-capacity", err)
+				upload := newFirstFile()
+				upload.FollowsOwner, upload.RequiresLocalStart = true, cause == "local start"
+				if cause == "native upload" {
+					upload.Run, upload.BroadcastID = ownership.RunFile{}, "a"
 				}
+				_, err := entry.UploadSegment(t.Context(), upload)
+				expectStartRefusal(t, err)
+				_, err = entry.OpenBroadcast(t.Context(), testStream, testKey, "a")
+				expectStartRefusal(t, err)
 			})
 		})
 	}
@@ -102,7 +121,8 @@ func TestRefusedStartsShareABudgetOfDelegateCalls(t *testing.T) {
 		})
 		entry, startedAt := c.overloadServer(c.servers[0], nil), time.Now()
 		for range 4 * maxDelegateCallsPerSecond {
-			expectProblem(t, entry.serveRequest(newUpload("a", 0, makeBody("a", 0))), http.StatusServiceUnavailable, api.ProblemNoCapacity)
+			_, err := entry.UploadSegment(t.Context(), newFirstFile())
+			expectStartRefusal(t, err)
 		}
 		if actual, limit := callCount.Load(), int64((1+time.Since(startedAt).Seconds())*maxDelegateCallsPerSecond); actual == 0 || actual > limit {
 			t.Errorf("the other server has got %d calls, expected 1 to %d", actual, limit)

@@ -5,5 +5,5 @@
 // reads from whichever server stores a segment (read.go). A read reports absence only with proof from both holders or the record.
 //
 // The node runs one event at a time, by priority (eventqueue.go). A server without spare time starts no broadcast (overload.go),
-// nor does one whose viewers need the link (linkbudget.go). Both pass it to a server that can (delegation.go).
+// nor does one whose viewers need the link (linkbudget.go). The former passes ffmpeg's start to another server (delegation.go).
 package streamlog

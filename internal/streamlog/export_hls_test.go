@@ -83,3 +83,8 @@ func (c HLSTestCluster) OverloadServer(index int) (selectServer func() int) {
 		return index
 	}
 }
+
+// FillLink makes a server refuse starts for its link. It must precede the server's first request.
+func (c HLSTestCluster) FillLink(index int) {
+	c.servers[index].options.HasRoomForSaves = func(context.Context, int64) bool { return false }
+}

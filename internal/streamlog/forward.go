@@ -64,7 +64,7 @@ func (s *Service) saveUpload(ctx context.Context, upload ingest.Upload) (ingest.
 		return ingest.Result{}, api.NewTooLargeProblem(s.options.MaxSegmentBytes)
 	}
 	request.Body, request.RequestId = upload.Body, cmp.Or(upload.RequestID, rand.Uint64()|1)
-	response, err := s.submitRequest(ctx, request, selectDelegationMode(upload))
+	response, err := s.submitRequest(ctx, request, mayDelegateStart(upload))
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -78,7 +78,7 @@ func (s *Service) OpenBroadcast(ctx context.Context, stream, key, broadcastID st
 		return api.OpenResult{}, err
 	}
 	request.Open = true
-	response, err := s.submitRequest(ctx, request, delegateAlways) // The result names the owner.
+	response, err := s.submitRequest(ctx, request, false)
 	if err != nil {
 		return api.OpenResult{}, err
 	}
@@ -93,13 +93,13 @@ func (s *Service) EndBroadcast(ctx context.Context, stream, key, broadcastID str
 		return err
 	}
 	request.End = true
-	_, err = s.submitRequest(ctx, request, delegateNever)
+	_, err = s.submitRequest(ctx, request, false)
 	return err
 }
 
 // submitRequest follows redirects and takeovers until an owner answers. A stream without holders
-// goes to this server, or to its delegate if mode permits that.
-func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitRequest, mode delegationMode) (*logpb.SubmitResponse, error) {
+// goes to this server, or to its delegate if mayDelegate is true.
+func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitRequest, mayDelegate bool) (*logpb.SubmitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	record := s.getKnownRecord(request.Stream)
@@ -108,7 +108,7 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 		route = s.locateRoute(ctx, request.Stream)
 	}
 	if route.GetOwner() == "" && !request.End {
-		delegate, endStart, err := s.admitStart(ctx, request, mode)
+		delegate, endStart, err := s.admitStart(ctx, request, mayDelegate)
 		if err != nil {
 			return nil, err
 		}

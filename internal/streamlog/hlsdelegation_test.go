@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // The second variant's first file arrives after that of the first could have been saved. No playlist tells another server of it.
@@ -33,4 +35,20 @@ func TestRunAtAServerThatRefusesStartsKeepsAllFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunAtAFullLinkStartsAtAnotherServer(t *testing.T) {
+	var saved string
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.FillLink(0)
+		c.isForwarded = true
+		variantSender{name: "index", fileCount: 2}.startRequests(c)
+		c.waitForFiles()
+		saved = c.describeSaved()
+	})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := "0.0 0.1 end"; saved != expected {
+			t.Errorf("saved = %q, expected %q, because the other servers have room", saved, expected)
+		}
+	})
 }

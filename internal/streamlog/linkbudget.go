@@ -45,19 +45,19 @@ type forwardedRate struct {
 // uploader includes the key, so that requests with a wrong one cost the broadcaster nothing.
 type uploader struct{ stream, key string }
 
-// beginStart counts bitrateBps for stream until endStart, and returns the sum of all starts.
-func (u *linkUsage) beginStart(stream string, bitrateBps int64) (totalBps int64, endStart func()) {
+// beginStart counts bitrateBps for stream until endStart, and returns the sum of the other starts.
+func (u *linkUsage) beginStart(stream string, bitrateBps int64) (otherBps int64, endStart func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if _, isStarting := u.startingBps[stream]; isStarting { // As for each rendition or part.
-		return u.totalStartingBps, func() {}
+	if ownBps, isStarting := u.startingBps[stream]; isStarting { // As for each rendition or part.
+		return u.totalStartingBps - ownBps, func() {}
 	}
 	if u.startingBps == nil {
 		u.startingBps = make(map[string]int64)
 	}
 	u.startingBps[stream] = bitrateBps
 	u.totalStartingBps += bitrateBps
-	return u.totalStartingBps, func() {
+	return u.totalStartingBps - bitrateBps, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		delete(u.startingBps, stream)
@@ -132,13 +132,14 @@ func measureBitrate(request *logpb.SubmitRequest, maxBps int64) int64 {
 	return min(int64(8*float64(len(request.Body))/time.Duration(request.DurationNanos).Seconds()), maxBps)
 }
 
-// checkLink returns the refusal of a start whose saves would drop viewers, or nil. The start counts until endStart.
-func (s *Service) checkLink(ctx context.Context, stream string, bitrateBps int64) (endStart func(), refusal *api.Problem) {
+// checkLink returns the refusal of a start whose saves of bitrateBps would drop viewers, or nil.
+// Until endStart, other starts count it as declaredBps, as they do once it has a record.
+func (s *Service) checkLink(ctx context.Context, stream string, bitrateBps, declaredBps int64) (endStart func(), refusal *api.Problem) {
 	if s.options.HasRoomForSaves == nil {
 		return func() {}, nil
 	}
-	totalBps, endStart := s.link.beginStart(stream, bitrateBps)
-	if s.options.HasRoomForSaves(ctx, totalBps) {
+	otherBps, endStart := s.link.beginStart(stream, declaredBps)
+	if s.options.HasRoomForSaves(ctx, otherBps+bitrateBps) {
 		return endStart, nil
 	}
 	endStart()

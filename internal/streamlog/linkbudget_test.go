@@ -9,6 +9,7 @@ import (
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/delivery/egress"
+	"bitlark.example/bitlark/internal/streamlog/logpb"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
 	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
@@ -127,12 +128,31 @@ func TestOpeningFitsOnAFullLink(t *testing.T) {
 func TestConcurrentStartsCountOnceForEachStream(t *testing.T) {
 	var usage linkUsage
 	_, endFirst := usage.beginStart("first", 100)
-	usage.beginStart("first", 100)
-	if actual, _ := usage.beginStart("second", 10); actual != 110 {
-		t.Errorf("totalBps = %d, expected 110", actual)
+	if actual, _ := usage.beginStart("first", 100); actual != 0 {
+		t.Errorf("otherBps = %d for a repeated start, expected 0", actual)
+	}
+	if actual, _ := usage.beginStart("second", 10); actual != 100 {
+		t.Errorf("otherBps = %d, expected 100", actual)
 	}
 	endFirst()
-	if actual, _ := usage.beginStart("third", 1); actual != 11 {
-		t.Errorf("totalBps = %d after the first start, expected 11", actual)
+	if actual, _ := usage.beginStart("third", 1); actual != 10 {
+		t.Errorf("otherBps = %d after the first start, expected 10", actual)
 	}
+}
+
+func TestUndeclaredStartCountsAsTheMaximumForAConcurrentStart(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2)
+		server := c.restartWithOptions(c.servers[0], func(options *Options) {
+			options.HasRoomForSaves = func(_ context.Context, saveBps int64) bool { return saveBps < options.MaxBitrateBps }
+		})
+		admitSmallStart := func(stream string) error {
+			_, _, err := server.admitStart(t.Context(), &logpb.SubmitRequest{Stream: stream, Body: []byte("body"), DurationNanos: int64(time.Second)}, false)
+			return err
+		}
+		if err := admitSmallStart("first"); err != nil {
+			t.Fatalf("first start = %v, expected nil", err)
+		}
+		expectStartRefusal(t, admitSmallStart("second"))
+	})
 }

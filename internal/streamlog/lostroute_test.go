@@ -36,7 +36,7 @@ func TestLostRouteWithoutHoldersMakesNoRunningBroadcastAStart(t *testing.T) {
 		bystander := c.getBystander()
 		bystander.routes.mergeRoute(testStream, &logpb.Route{Epoch: 5})
 		bystander.overload.limitedSince.Store(new(time.Now()))
-		if _, _, err := bystander.admitStart(t.Context(), &logpb.SubmitRequest{Stream: testStream}, delegateNever); err != nil {
+		if _, _, err := bystander.admitStart(t.Context(), &logpb.SubmitRequest{Stream: testStream}, false); err != nil {
 			t.Errorf("admission at an overloaded server = %v, expected nil", err)
 		}
 	})

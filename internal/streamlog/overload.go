@@ -126,13 +126,13 @@ func (o *overloadState) checkStart(stream string) *api.Problem {
 // admitStart returns the refusal of a request whose stream has no known holders, or the server that is to start it instead of
 // this one, if any. The request ends with endStart.
 func (s *Service) admitStart(
-	ctx context.Context, request *logpb.SubmitRequest, mode delegationMode,
+	ctx context.Context, request *logpb.SubmitRequest, mayDelegate bool,
 ) (delegate string, endStart func(), err error) {
-	stream, bitrateBps := request.Stream, s.estimateStartBitrate(request)
+	stream, bitrateBps, declaredBps := request.Stream, s.estimateStartBitrate(request), s.getDeclaredBitrate(request)
 	endStart, refusal := func() {}, s.overload.checkStart(stream)
 	lacksCPU := refusal != nil
 	if !lacksCPU {
-		endStart, refusal = s.checkLink(ctx, stream, bitrateBps)
+		endStart, refusal = s.checkLink(ctx, stream, bitrateBps, declaredBps)
 	}
 	if refusal == nil {
 		return "", endStart, nil
@@ -140,19 +140,16 @@ func (s *Service) admitStart(
 	if hasHolders, err := s.hasHolders(ctx, stream); hasHolders || err != nil {
 		return "", endStart, err
 	}
-	if mode == delegateAlways || mode == delegateWithinLink && lacksCPU {
-		delegate = s.findDelegate(ctx, stream, bitrateBps)
-	}
-	if delegate != "" {
-		if refusal = nil; mode == delegateWithinLink {
-			endStart, refusal = s.checkLink(ctx, stream, bitrateBps)
+	if mayDelegate && lacksCPU {
+		if endStart, refusal := s.checkLink(ctx, stream, bitrateBps, declaredBps); refusal == nil { // Forwarding needs the link too.
+			if delegate := s.findDelegate(ctx, stream, declaredBps); delegate != "" {
+				return delegate, endStart, nil
+			}
+			endStart()
 		}
 	}
-	if refusal != nil {
-		s.metrics.refusedStarts.Inc()
-		return "", endStart, refusal
-	}
-	return delegate, endStart, nil
+	s.metrics.refusedStarts.Inc()
+	return "", endStart, refusal
 }
 
 // hasHolders returns a 503 if the answer is unknown. A restarted server knows no holders, and a lookup can fail,

@@ -15,7 +15,7 @@ func (s *Service) EndRun(ctx context.Context, stream, key string, run ownership.
 		return err
 	}
 	request.End, request.Index, request.Run = true, lastIndex, encodeRunFile(run)
-	_, err = s.submitRequest(ctx, request, delegateNever)
+	_, err = s.submitRequest(ctx, request, false)
 	return err
 }
 

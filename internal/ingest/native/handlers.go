@@ -94,7 +94,6 @@ func parseUpload(request *http.Request) (ingest.Upload, error) {
 		ContentType: request.Header.Get("Content-Type"),
 	}
 	upload.RequestID, _ = strconv.ParseUint(request.Header.Get(api.HeaderRequestID), 10, 64) // Absent in a client's request.
-	upload.FollowsOwner = upload.RequestID != 0
 	var err error
 	if upload.Stream, err = api.GetStreamName(request); err != nil {
 		return ingest.Upload{}, err
