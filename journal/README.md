@@ -414,6 +414,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-replica-queues-and-late-streams](bug-replica-queues-and-late-streams.md): Three errors in the handling of slow sources
 - [bug-replica-start-and-copy-limits](bug-replica-start-and-copy-limits.md): Copies beyond a source's capacity, and joins without directory nodes
 - [bug-restart-gives-slots-to-new-viewers](bug-restart-gives-slots-to-new-viewers.md): A restart of all nodes gave admitted viewers' slots to new ones
+- [bug-restart-loses-named-mp4-variants](bug-restart-loses-named-mp4-variants.md): The restart of a server lost files of ffmpeg's named fMP4 variants
 - [bug-restore-awaited-the-servers-of-a-wrong-backup](bug-restore-awaited-the-servers-of-a-wrong-backup.md): A repeated restore awaited the servers of the wrong backup
 - [bug-restore-cuts-off-key-write-back](bug-restore-cuts-off-key-write-back.md): A restore cut off the write-back of keys and takedowns
 - [bug-restore-drops-tail](bug-restore-drops-tail.md): A restore dropped the newest segment, and its retry got a second number
