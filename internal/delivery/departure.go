@@ -22,6 +22,8 @@ type departure struct {
 	// arrivalToken is that of the latest redirect after which an HLS player was served here. Some players
 	// keep the URL of a redirect, so a later request with that token has followed none.
 	arrivalToken string
+	// servedToken is that of the latest request of an HLS player that was served here. It can name any server.
+	servedToken string
 	// awaitsReloadUntil is the time until which only a blocking reload moves an HLS player, and not the segment before it.
 	awaitsReloadUntil time.Time
 	// source is the server from which a planned move has brought the viewer here, at arrivedAt.

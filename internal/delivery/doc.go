@@ -157,7 +157,8 @@
 // These rules keep one token to one slot:
 //
 //   - A server that admits a displaced viewer tells the token's server, which drops its slot and forwards that token's
-//     requests for token.Lifetime. If the message is lost, the old slot expires.
+//     requests for token.Lifetime. If the message is lost, the old slot expires. An HLS player keeps its token after a
+//     resume, so each server that has had its slot forwards it too.
 //   - Each viewer ID has two arbiters in the region where it joined, which arbiterGroupSize servers share. A
 //     slot is registered with them when a resume or a move has its first response, when an HLS player returns to it
 //     after a redirect by a stale replica, and every registrationInterval while it lives. An arbiter that knows two

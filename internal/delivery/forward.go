@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,19 +15,29 @@ import (
 type forward struct {
 	target    cluster.NodeID
 	expiresAt time.Time
+	// servedToken is the departure.servedToken of the slot that was here.
+	servedToken string
 }
 
-// followForward returns a *Redirect if the token names this server and the slot has gone to another. Each
+// appliesTo reports whether the request of s is one of a viewer that takes this server for its own. An HLS player
+// that has resumed here keeps the token of its former server. A viewer that the target has sent here is not forwarded.
+func (f forward) appliesTo(s *Session) bool {
+	return s.claims.Server == s.service.options.Self.ID ||
+		s.Policy.KeepsToken && s.Token != "" && (s.Token == f.servedToken || s.Hops == 0 && s.claims.Server != f.target)
+}
+
+// followForward returns a *Redirect if the viewer returns to this server and the slot has gone to another. Each
 // use extends the forward, because some HLS players return to their first server for every request.
 func (s *Session) followForward() error {
-	if s.claims.Server != s.service.options.Self.ID || s.Hops >= api.MaxHops {
+	if s.claims.Server == "" || s.Hops >= api.MaxHops {
 		return nil
 	}
 	slots := s.service.slots
 	slots.mu.Lock()
-	target := slots.forwards[s.claims.ViewerID].target
-	if target != "" {
-		slots.forwards[s.claims.ViewerID] = forward{target, s.receivedAt.Add(token.Lifetime)}
+	var target cluster.NodeID
+	if entry, found := slots.forwards[s.claims.ViewerID]; found && entry.appliesTo(s) {
+		target, entry.expiresAt = entry.target, s.receivedAt.Add(token.Lifetime)
+		slots.forwards[s.claims.ViewerID] = entry
 	}
 	slots.mu.Unlock()
 	if target != "" {
@@ -70,18 +81,19 @@ func (s *Service) relocateViewer(viewerID uint64, server cluster.NodeID) {
 	now, slots := time.Now(), s.slots
 	slots.mu.Lock()
 	var firstServer cluster.NodeID
+	servedToken := slots.forwards[viewerID].servedToken
 	otherServers := []cluster.NodeID{slots.forwards[viewerID].target}
 	if relocated := slots.getSlot(viewerID); relocated != nil {
 		relocated.mu.Lock()
 		otherServers = append(otherServers, relocated.lease.GetMoveTarget(now), relocated.formerServer, relocated.firstServer)
-		firstServer = relocated.firstServer
+		firstServer, servedToken = relocated.firstServer, cmp.Or(relocated.departure.servedToken, servedToken)
 		slots.releaseSlot(now, relocated)
 		relocated.mu.Unlock()
 	}
 	slots.endAbsence(viewerID)
 	delete(slots.forwards, viewerID)
 	if server != "" {
-		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime)}
+		slots.forwards[viewerID] = forward{server, now.Add(token.Lifetime), servedToken}
 	}
 	slots.mu.Unlock()
 	s.sendRelocated(viewerID, server, otherServers...)

@@ -215,8 +215,10 @@ func (s *Session) GetRaidNotice() raid.Notice {
 func (s *Session) CommitSlot() {
 	s.slot.mu.Lock()
 	isSettled := s.slot.formerServer == "" && s.slot.lease.GetState(s.receivedAt) != admission.LeaseTentative
-	if s.Policy.KeepsToken && s.Hops > 0 {
-		s.slot.departure.arrivalToken = s.Token
+	if s.Policy.KeepsToken {
+		if s.slot.departure.servedToken = s.Token; s.Hops > 0 {
+			s.slot.departure.arrivalToken = s.Token
+		}
 	}
 	s.slot.mu.Unlock()
 	// A viewer that renews its token, and has one of another server, has been there since its slot began.
