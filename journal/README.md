@@ -390,6 +390,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-record-from-before-takedown](bug-record-from-before-takedown.md): Directory nodes routed viewers by a record from before a takedown
 - [bug-recorder-exit-status](bug-recorder-exit-status.md): A recorder exited with 0 although segments had expired unrecorded
 - [bug-recorder-omits-segments](bug-recorder-omits-segments.md): The recorder omitted segments, and exited with 0
+- [bug-recorder-stops-after-a-moved-recording](bug-recorder-stops-after-a-moved-recording.md): A recorder stored no later broadcast once its newest recording was moved or deleted
 - [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
 - [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once

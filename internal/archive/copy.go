@@ -44,7 +44,11 @@ func (r *Recorder) copySegments(ctx context.Context, listing client.WindowListin
 	if storeErr != nil {
 		return nil, storeErr
 	}
+	r.knownEnd = r.index.getEnd()
 	r.updateGaps(listing)
+	if r.clip == nil && !listing.IsLive && getNumber(r.knownEnd.entry) > getNumber(r.index.storedEnd) {
+		r.index.isModified = true
+	}
 	if storeErr = r.index.commitChanges(ctx); listing.IsComplete && len(listing.Segments) > 0 && r.clip == nil {
 		r.index.closeRecordings(listing.Segments[0].Number)
 	}
@@ -164,7 +168,7 @@ func (r *Recorder) findGapStart(listing client.WindowListing, listed client.Wind
 func (r *Recorder) updateGaps(listing client.WindowListing) {
 	for _, listed := range listing.Segments {
 		_, stored := r.index.findNeighbors(listed.Number)
-		if stored.getNumber() != listed.Number {
+		if stored.getNumber() != listed.Number || stored.isRemoved() {
 			continue
 		}
 		start := r.findGapStart(listing, listed)

@@ -13,4 +13,5 @@
 //  5. No segment waits for another. One that appears in a gap is inserted, and the marker shrinks once that is durable.
 //  6. The segments of a recording have the container and the tracks of its first one. In MP4 their timestamps ascend.
 //  7. The local clock only measures durations. Dates are those of the cluster, if it has answered.
+//  8. A recording whose playlist the store reports as absent is closed. The next one begins after its last known entry.
 package archive

@@ -24,6 +24,8 @@ const (
 	bandwidthPrefix = "#EXT-X-STREAM-INF:BANDWIDTH="
 	// idlePrefix starts the only comment of an index without recordings, whose value is archiveIndex.idleAt.
 	idlePrefix = "#BITLARK-IDLE-AT:"
+	// endPrefix starts the comment before each recording of the index, with the URI and the date of its last entry at that write.
+	endPrefix = "#BITLARK-END:"
 )
 
 // archiveIndex has the recordings that index.m3u8 names. After an error it may differ from the store, and must be read again.
@@ -33,15 +35,24 @@ type archiveIndex struct {
 	// recordings ascend by their last number. None is empty.
 	recordings []*recording
 	version    Version
-	// isModified is true if the stored index lacks one of recordings.
+	// isModified is true if the stored index lacks one of recordings, or the end of a finished broadcast.
 	isModified bool
 	// peakBitrateBps covers the stored index, and the segments that were added to the newest recording since.
 	peakBitrateBps int64
 	// idleAt is the tailEvidence.idleAt of a stored index without recordings, or zero.
 	idleAt time.Time
+	// storedEnd was the last entry when the index was written.
+	storedEnd vod.Entry
 }
 
-func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, error) {
+// recordingEnd is the last entry that the playlist in directory is known to have had.
+type recordingEnd struct {
+	directory string
+	entry     vod.Entry
+}
+
+// readIndex replaces a recording that the store reports as absent by its last entry, from the index or from knownEnd.
+func readIndex(ctx context.Context, store Store, root string, knownEnd recordingEnd) (*archiveIndex, error) {
 	x, indexPath := &archiveIndex{store: store, root: root}, path.Join(root, playlistName)
 	content, version, err := store.ReadFile(ctx, indexPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -62,6 +73,13 @@ func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, er
 		if value, found := strings.CutPrefix(line, bandwidthPrefix); found {
 			x.peakBitrateBps, _ = strconv.ParseInt(value, 10, 64) // The next segment replaces a malformed value.
 		}
+		if value, found := strings.CutPrefix(line, endPrefix); found {
+			uri, date, _ := strings.Cut(value, ",")
+			programTime, err := time.Parse(time.RFC3339Nano, date)
+			if x.storedEnd = (vod.Entry{URI: uri, ProgramTime: programTime}); err != nil {
+				x.storedEnd = vod.Entry{}
+			}
+		}
 		if !isEarlier && lineIndex < len(lines)-1 {
 			continue
 		}
@@ -70,7 +88,16 @@ func readIndex(ctx context.Context, store Store, root string) (*archiveIndex, er
 			x.recordings = append(x.recordings, named)
 		case !errors.Is(err, errUnusable):
 			return nil, err
-		case !isEarlier: // An earlier recording may have been moved away.
+		case errors.Is(err, fs.ErrNotExist):
+			end := x.storedEnd
+			if knownEnd.directory == named.directory && getNumber(knownEnd.entry) > getNumber(end) {
+				end = knownEnd.entry
+			}
+			if getNumber(end) > 0 {
+				named.entries, named.isRemoved = []vod.Entry{{URI: end.URI, ProgramTime: end.ProgramTime}}, true
+				x.recordings = append(x.recordings, named)
+			}
+		case !isEarlier:
 			return nil, fmt.Errorf("delete %s to start a new recording, because it names the %w", indexPath, err)
 		}
 	}
@@ -83,6 +110,14 @@ func (x *archiveIndex) getLastEntry() vod.Entry {
 		return vod.Entry{}
 	}
 	return x.recordings[len(x.recordings)-1].getLastEntry()
+}
+
+// getEnd returns the zero value in an empty archive. It requires that all entries are committed.
+func (x *archiveIndex) getEnd() recordingEnd {
+	if len(x.recordings) == 0 {
+		return recordingEnd{}
+	}
+	return recordingEnd{x.recordings[len(x.recordings)-1].directory, x.getLastEntry()}
 }
 
 // entryPosition locates an entry. The zero value is none.
@@ -99,6 +134,8 @@ func (p entryPosition) getEntry() vod.Entry {
 }
 
 func (p entryPosition) getNumber() uint64 { return getNumber(p.getEntry()) }
+
+func (p entryPosition) isRemoved() bool { return p.recording != nil && p.recording.isRemoved }
 
 // findNeighbors returns the last entry below number, and the first from number on.
 func (x *archiveIndex) findNeighbors(number uint64) (previous, next entryPosition) {
@@ -117,7 +154,7 @@ func (x *archiveIndex) findNeighbors(number uint64) (previous, next entryPositio
 // lacksSegment reports whether segment number is absent. Below the first entry and its gap, it belongs to a closed recording.
 func (x *archiveIndex) lacksSegment(number uint64) bool {
 	previous, next := x.findNeighbors(number)
-	return next.getNumber() != number && (previous.recording != nil || number >= getGapStart(next.getEntry()))
+	return next.getNumber() != number && !next.isRemoved() && (previous.recording != nil || number >= getGapStart(next.getEntry()))
 }
 
 // isOfAnotherCluster reports whether segments reuse the numbers of the archive, as those of a cluster that was set up afresh.
@@ -176,7 +213,7 @@ func (x *archiveIndex) addSegment(ctx context.Context, listed client.WindowSegme
 func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, tracks media.TrackList, body []byte) (*recording, error) {
 	previous, next := x.findNeighbors(getNumber(entry))
 	for _, neighbor := range []*recording{previous.recording, next.recording} {
-		if neighbor == nil {
+		if neighbor == nil || neighbor.isRemoved {
 			continue
 		}
 		if err := neighbor.readTracks(ctx); err != nil {
@@ -192,21 +229,22 @@ func (x *archiveIndex) findRecording(ctx context.Context, entry vod.Entry, track
 	return nil, nil
 }
 
-// commitChanges writes the playlists that have changed, and then the index if it lacks one of them.
+// commitChanges writes the playlists that have changed, and then the index if isModified.
 func (x *archiveIndex) commitChanges(ctx context.Context) (err error) {
 	content := []byte("#EXTM3U\n")
 	for index, r := range x.recordings {
 		if err := r.commitPlaylist(ctx); err != nil {
 			return err
 		}
-		prefix := earlierPrefix
+		prefix, end := earlierPrefix, r.getLastEntry()
+		content = fmt.Appendf(content, "%s%s,%s\n", endPrefix, end.URI, end.ProgramTime.UTC().Format(time.RFC3339Nano))
 		if index == len(x.recordings)-1 {
 			prefix = fmt.Sprintf("%s%d\n", bandwidthPrefix, x.peakBitrateBps)
 		}
 		content = fmt.Appendf(content, "%s%s\n", prefix, path.Join(path.Base(r.directory), playlistName))
 	}
 	if x.isModified {
-		x.isModified = false
+		x.isModified, x.storedEnd = false, x.getLastEntry()
 		x.version, err = x.store.WriteFile(ctx, path.Join(x.root, playlistName), vod.ContentType, content, x.version)
 	}
 	return err

@@ -45,6 +45,8 @@ type Recorder struct {
 	// index is nil after a failed write. readAt is the time of its read.
 	index  *archiveIndex
 	readAt time.Time
+	// knownEnd is that of the latest commit.
+	knownEnd recordingEnd
 	// clip is nil in RecordStream.
 	clip *clipRange
 	// firstNumber is the lowest number that the archive needs, or 0 while that is unknown.
@@ -103,8 +105,11 @@ func (r *Recorder) readArchive(ctx context.Context) (err error) {
 		r.gaps, r.failureCounts = make(map[uint64]string), make(map[uint64]int)
 	}
 	if r.index == nil {
-		r.index, err = readIndex(ctx, r.Store, r.Root)
+		r.index, err = readIndex(ctx, r.Store, r.Root, r.knownEnd)
 		r.readAt = time.Now()
+	}
+	if err == nil && r.clip != nil { // A clip needs the segments of a removed recording again.
+		r.index.recordings = slices.DeleteFunc(r.index.recordings, func(named *recording) bool { return named.isRemoved })
 	}
 	return err
 }

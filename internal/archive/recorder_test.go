@@ -366,7 +366,7 @@ func TestRecorderDetectsANewClusterThatHasPassedItsLastNumber(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAbsentOrMalformedPlaylistAdvisesADeletion(t *testing.T) {
+func TestOnlyAMalformedPlaylistAdvisesADeletion(t *testing.T) {
 	runWithFixture(t, "one recording", func(f *fixture) {
 		f.scheduleBroadcast(0, 0, 1, 2, media.ContentTypeMPEGTS)
 		f.runRecorder(time.Minute, "")
@@ -374,8 +374,7 @@ func TestOnlyAnAbsentOrMalformedPlaylistAdvisesADeletion(t *testing.T) {
 		if err := f.newRecorder().RecordStream(f.t.Context()); err == nil || strings.Contains(err.Error(), "delete") {
 			f.t.Errorf("error = %v, expected that of the store", err)
 		}
-		delete(f.files, f.failingRead)
-		f.failingRead = ""
+		f.files[f.failingRead], f.failingRead = []byte("malformed"), ""
 		f.runRecorder(time.Minute, "delete show/index.m3u8")
 	})
 }

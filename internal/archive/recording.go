@@ -40,6 +40,8 @@ type recording struct {
 	version Version
 	// isModified is true if entries differ from the stored playlist.
 	isModified bool
+	// isRemoved is true if the playlist has been moved or deleted. entries then has only its last known entry, and gets no other.
+	isRemoved bool
 	// tracks are those with samples in the first segment. They are nil until readTracks, and empty for an unknown format.
 	tracks media.TrackList
 }
