@@ -42,4 +42,4 @@ Longer runs found two losses, both in virtual time and both **open**. `TestFileA
 
 - **Seed 206.** A file that reaches another server is lost from 1.2 s after its successor, and not from 2 s. That server first waits 0.8 s for a playlist, which has gone to the earlier one. The schedules now require such a file only up to 1 s.
 - **Seeds 1357, 2116 and 2585,** the only failures of 3,000 since. A run lacks its section, and its files wait. The next run's section is then answered late, and its files at another server get 400. Seed 2116 has no crash.
-  What delays that section is not traced: eight simpler scripts lost nothing.
+  Eight simpler scripts lost nothing. It was [traced later](bug-ffmpeg-waits-for-refused-files.md), and only seed 2585 still fails.

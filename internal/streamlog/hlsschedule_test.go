@@ -167,6 +167,13 @@ func TestFileAtAnotherServerIsSavedInTime(t *testing.T) {
 	runWithLateFileAt(0)(t)
 	// A server that lacks the file's playlist waits 0.8 s for it, of the 2 s for which the successor waits.
 	knownissue.ExpectFailure(t, runWithLateFileAt(1))
-	// The files of a run that has lost its section delay the next run's section at their server, so a file at another server gets 400.
-	knownissue.ExpectFailure(t, runFFmpegSchedule(t, 1357))
+	// The files of a run without a section wait for the window of a crashed owner, and delay the next run's section at their server.
+	knownissue.ExpectFailure(t, runFFmpegSchedule(t, 2585))
+}
+
+// In each schedule, files of a run without a section wait at the server that gets the next run's section.
+func TestRunWithoutAnInitSectionDoesNotDelayTheNextRun(t *testing.T) {
+	for _, seed := range []uint64{1357, 2116} {
+		runFFmpegSchedule(t, seed)(t)
+	}
 }

@@ -60,6 +60,8 @@ type run struct {
 	variants  variantOffers
 	// pendingInitSectionCount is the number of initialization sections that this server has received and is storing.
 	pendingInitSectionCount int
+	// hasInitSectionTimedOut is true once this server has refused a file for the lack of its initialization section.
+	hasInitSectionTimedOut bool
 	// interruptedIndex is that of a file whose broadcast has ended with an unknown outcome, or nil.
 	interruptedIndex *uint64
 }

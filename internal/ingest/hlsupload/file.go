@@ -165,6 +165,7 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *deta
 			blockedTimer = nil
 		}
 		if errors.Is(err, errInitSectionMissing) && r.isInitSectionOverdue(startedAt) {
+			r.updateState(func() { r.hasInitSectionTimedOut = true })
 			return api.NewInvalidRequest("the initialization section of run %d, such as init.mp4, has not arrived; restart ffmpeg, or add -hls_fmp4_init_resend 1", r.name)
 		}
 		return err

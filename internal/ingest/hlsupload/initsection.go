@@ -40,6 +40,13 @@ func (r *run) isInitSectionOverdue(startedAt time.Time) (isOverdue bool) {
 	return isOverdue
 }
 
+// hasLostInitSection reports whether the run with runName has timed out without any initialization section. Its files then
+// delay no later run. It requires e.mu.
+func (e *encoder) hasLostInitSection(runName uint64) bool {
+	r := e.runs[runName]
+	return r != nil && r.hasInitSectionTimedOut && r.pendingInitSectionCount == 0 && len(r.record.InitSections) == 0 && len(r.lastSaved) == 0
+}
+
 func countInitSectionBytes(record metadata.EncoderRecord) (byteCount int) {
 	for _, initSection := range record.InitSections {
 		byteCount += len(initSection)

@@ -68,7 +68,9 @@ func (e *encoder) removeTicket(removed *ticket) {
 // since startedAt, so that a half-open connection delays only one file.
 func (e *encoder) waitForTurn(ctx context.Context, own *ticket, startedAt time.Time) {
 	isFirst := func() bool {
-		return !slices.ContainsFunc(e.tickets, func(other *ticket) bool { return other.isBefore(own) })
+		return !slices.ContainsFunc(e.tickets, func(other *ticket) bool {
+			return other.isBefore(own) && (other.runName == own.runName || !e.hasLostInitSection(other.runName))
+		})
 	}
 	for _, timeout := range []time.Duration{reorderTimeout, arrivalTimeout} {
 		if e.waitUntil(startedAt.Add(timeout), isFirst) {

@@ -2,6 +2,7 @@ package hlsupload
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -58,4 +59,30 @@ func TestFileWaitsForAServerThatNoticesTheEndOfAnOutageLater(t *testing.T) {
 			}
 		})
 	}
+}
+
+// interruptingIngest blocks file 1, and then refuses it as after a forced failover.
+type interruptingIngest struct{ orderingIngest }
+
+func (i interruptingIngest) UploadSegment(ctx context.Context, upload ingest.Upload) (ingest.Result, error) {
+	if upload.Index != 1 {
+		return i.orderingIngest.UploadSegment(ctx, upload)
+	}
+	time.Sleep(3 * blockedDelay)
+	return ingest.Result{}, api.NewProblem(http.StatusServiceUnavailable, api.ProblemBroadcastInterrupted, "planted")
+}
+
+func TestInterruptedPredecessorDoesNotCountAsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server := newTestServer(cluster)
+		server.options.Ingest = interruptingIngest{orderingIngest{cluster}}
+		server.putFile("index0.ts", "0")
+		server.putFile("index1.ts", "1")
+		sentAt := time.Now()
+		server.putFile("index2.ts", "2")
+		if waitTime := time.Since(sentAt); cluster.describeSaved() != "0 2" || waitTime > reorderTimeout+predecessorPollInterval {
+			t.Errorf("saved %q after %v, expected the files 0 and 2 after %v", cluster.describeSaved(), waitTime, reorderTimeout)
+		}
+	})
 }

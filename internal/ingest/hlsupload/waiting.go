@@ -109,8 +109,15 @@ func (r *run) removeBlockedIndexes(ctx context.Context, savedIndex uint64) {
 	}
 }
 
-// hasBlockedPredecessor reads the record, and reports whether a server has listed a file that precedes own.
+// hasBlockedPredecessor reads the record, and reports whether a server has listed a file that precedes own, and follows
+// r.interruptedIndex. That index stays listed, so that other servers wait for the files behind it at this one.
 func (r *run) hasBlockedPredecessor(ctx context.Context, own *ticket) bool {
 	r.refreshRecord(ctx)
-	return slices.ContainsFunc(r.getRecord().BlockedIndexes, func(index uint64) bool { return index+1 < own.rank })
+	var minIndex uint64
+	r.readState(func() {
+		if r.interruptedIndex != nil {
+			minIndex = *r.interruptedIndex + 1
+		}
+	})
+	return slices.ContainsFunc(r.getRecord().BlockedIndexes, func(index uint64) bool { return index >= minIndex && index+1 < own.rank })
 }
