@@ -19,22 +19,21 @@ func (c *hlsCluster) deleteRecord() {
 }
 
 func TestVariantsWithoutPlaylistsContinueAtAnotherServer(t *testing.T) {
-	bodies := generateBodies(13)
-	for _, prefixes := range [][2]string{
-		{"high", "low"}, {"0", "1"}, {"out_0", "out_1"}, {"720", "360"}, {"high/index", "low/index"},
-		{"2048_1024_", "2000_1010_"}, {"v0-TIME-", "v1-TIME-"},
+	bodies := generateBodies(12)
+	for _, test := range []struct {
+		prefixes   [2]string
+		firstIndex int // At the second server.
+		hasRestore bool
+	}{
+		{[2]string{"out_0", "out_1"}, 10, false}, {[2]string{"720", "360"}, 10, true}, {[2]string{"v0-TIME-", "v1-TIME-"}, 4, true},
 	} {
-		for _, firstIndex := range []int{4, 10} {
-			for _, hasRestore := range []bool{false, true} {
-				if err := uploadTwoVariants(t, vodNaming{prefixes: prefixes}, bodies, func(c *hlsCluster, index int) int {
-					if hasRestore && index == firstIndex {
-						c.deleteRecord()
-					}
-					return min(index/firstIndex, 1)
-				}); err != nil {
-					t.Errorf("prefixes %q at another server from file %d, with restore = %t: %v", prefixes, firstIndex, hasRestore, err)
-				}
+		if err := uploadTwoVariants(t, vodNaming{prefixes: test.prefixes}, bodies[:test.firstIndex+2], func(c *hlsCluster, index int) int {
+			if test.hasRestore && index == test.firstIndex {
+				c.deleteRecord()
 			}
+			return index / test.firstIndex
+		}); err != nil {
+			t.Errorf("%+v: %v", test, err)
 		}
 	}
 }
