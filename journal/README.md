@@ -288,6 +288,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-variants-stop-after-restore](bug-ffmpeg-variants-stop-after-restore.md): After a restore and a crash of servers, fMP4 variants saved nothing more
 - [bug-ffmpeg-variants-were-discarded](bug-ffmpeg-variants-were-discarded.md): Variants were discarded while ffmpeg reported success
 - [bug-ffmpeg-waiting-fragment](bug-ffmpeg-waiting-fragment.md): Waiting fragments of a killed fMP4 run were saved in the next run
+- [bug-ffmpeg-waits-for-refused-files](bug-ffmpeg-waits-for-refused-files.md): ffmpeg's files waited for files that could not be saved
 - [bug-final-answers-without-evidence](bug-final-answers-without-evidence.md): Final answers rested on a cache, or on a pair that may be superseded
 - [bug-first-files-split-between-servers](bug-first-files-split-between-servers.md): An ffmpeg run's first files reached different servers while starts were refused
 - [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then
