@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
@@ -27,7 +28,8 @@ type Redirect struct {
 	Token       string
 	Hops        int
 	StaleOrigin StaleOrigin
-	// Moved is true if Target already has the viewer's slot.
+	// Moved is true if Target already has the viewer's slot, and an HLS player is to stay there. It then caches
+	// the redirect, which adds nothing to its hop count.
 	Moved bool
 	// Reason is the value of api.HeaderRedirectReason.
 	Reason string
@@ -223,6 +225,15 @@ func (s *Session) redirectToSlot(server cluster.NodeID, reason string) error {
 	redirect := s.newRedirect(target, reason)
 	// The token keeps its stream, so that the target sees a switch too. It names the target, so that this
 	// server does not forward a viewer again that the target sends back.
-	redirect.Moved, redirect.Token = true, s.signTokenFor(cmp.Or(s.claims.Stream, s.Stream), target.ID)
+	redirect.Token = s.signTokenFor(cmp.Or(s.claims.Stream, s.Stream), target.ID)
+	// The return from a move and a forward that follows another redirect can close a cycle, so they are counted and not cached.
+	redirect.Moved = server == s.moveTarget || reason == api.RedirectReasonForward && !s.hasNewToken()
 	return redirect
+}
+
+// hasNewToken reports whether the token may be that of a redirect which this request follows. The token of a steering pathway
+// expires much later. Clock offsets cancel out in a cycle, so one of its servers sees a new token if they are below token.Lifetime.
+func (s *Session) hasNewToken() bool {
+	age := s.receivedAt.Sub(s.claims.ExpiresAt.Add(-token.Lifetime))
+	return age > -token.Lifetime && age < time.Second+timeouts.ResumeAllowance // ExpiresAt is truncated to seconds.
 }

@@ -44,7 +44,7 @@
 //   - A playlist request with Range, which Chromium and ffmpeg send, waits for the next segment if its viewer has seen
 //     the newest.
 //   - A move is a cacheable 301 for a playlist without parts, and otherwise a 307. A player that another node sends
-//     back is served, and its move is canceled.
+//     back is served, and its move is canceled. That return and a forward after another redirect are 307s that count as hops.
 //   - Before a server refuses an admitted viewer, it holds a playlist request for 1.2 s and a segment request for 3 s.
 //   - An entry reserves the highest bitrate that it lists. A variant whose rise does not fit gets 403 no-capacity, so
 //     that the previous one continues.

@@ -136,11 +136,13 @@ func buildRedirectURL(redirect *delivery.Redirect, resource, path string, query 
 		query.Del(queryAwaitedPart)
 	}
 	if !redirect.Moved || resource == resourceEntry {
-		// A player keeps the session URL of a move, where a count would only grow.
 		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops))
 		if redirect.StaleOrigin != delivery.StaleNowhere {
 			query.Set(api.QueryStale, redirect.StaleOrigin.FormatQueryValue())
 		}
+	} else if redirect.Hops > 1 {
+		// A player keeps the session URL of a move, where a count would only grow. A reset would leave a cycle without a limit.
+		query.Set(api.QueryHops, strconv.Itoa(redirect.Hops-1))
 	}
 	if redirect.Token != "" && (resource == resourceEntry || redirect.Target.Role == cluster.RoleDirectory) {
 		query.Set(api.QueryToken, redirect.Token) // An entry's path has none, and a directory node does not read the path.
