@@ -19,3 +19,25 @@ A later suspicion of endless cycles there was refuted on real processes. 150 scr
 No chain of 4,532 had more than 6 redirects, and 77 visited a node twice. On the full cluster, 2,241 of 2,307 refusals needed no redirect.
 
 A client at the limit of its address does use all of its hops, often between two servers, because directory nodes do not know addresses.
+
+## Cycles without a counted redirect
+
+**Found by** an independent, model-run test of the core. The target of a move was cut off before the player arrived, and one reload got 50 cacheable 301s in 0.02 to 0.3 s, where the script stopped.
+Under load, five other reloads were still redirected after 8 hops. Those are not traced.
+
+**Cause.** 37d92860 made a target send back a viewer that it cannot serve, as a move. That has no hop count, so the source did not cancel its move. Forwards have none either, and erased
+the count of earlier redirects. Unit tests showed two more cycles: of a move and an outdated forward, and of forwards whose shortening messages are lost.
+
+**Fix.** No redirect erases the count. Only a move away from a slot, and a forward for a token that is over 2 s old, add no hop and can be cached. A move or forward signs a new token, so any later
+forward of that request is a counted 307, as is every return.
+`TestPlayerStaysAtTheSourceIfTheTargetOfItsMoveSendsItBack`, `TestCycleOfForwardsEndsAtTheHopLimit`, `TestMoveNeitherResetsNorRaisesTheHopCount`
+
+| Option, not built | Why not |
+|---|---|
+| Count every move and forward | A player keeps the URL, so a rolling restart would use up its hops |
+| Count a forward unless this server has served its token | A player that is moved at its first reload would never get a 301 for another variant |
+| Make the move a 307 | hls.js, Chromium and GStreamer would stop when the source exits |
+
+Afterwards the script's reload ended with 200 after 2 redirects. A client that caches 301s got 200 for 25 of 25 reloads during the partition, after at most 3 redirects.
+
+**Cost.** A forward is a 307 for 2 s after a token's signature, and for 32 s in the last minute of a pathway's token. The 301 of a canceled move stays in a browser's cache, so its reloads still pass through that target.
