@@ -9,6 +9,6 @@ and could not match `init_0.mp4` to `high`, although the run's record had that.
 
 **Fix.** That of [runs without playlists after a restore](bug-ffmpeg-variants-stop-after-restore.md): first files that match known renditions declare nothing.
 
-**Result.** On real processes, no file was lost or rejected in 30 restarts.
+**Result.** On real processes, no file was lost or rejected in two tests, with 30 and 50 restarts.
 
 **Test.** `TestNamedMP4VariantsContinueAtAServerWithoutTheirPlaylists`.
