@@ -433,6 +433,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-resumed-player-refused-after-a-move](bug-resumed-player-refused-after-a-move.md): A full cluster refused an HLS player that had resumed earlier and was then moved
 - [bug-retry-around-a-restore](bug-retry-around-a-restore.md): A retry got a second number or 409 around a restore
 - [bug-retry-expires-early](bug-retry-expires-early.md): After a restart, a retried upload expired 265 s after its first acknowledgement
+- [bug-retry-forgets-init-section](bug-retry-forgets-init-section.md): A retried fMP4 file without a playlist lost its initialization section
 - [bug-retry-rejected-without-observers](bug-retry-rejected-without-observers.md): The retry of a saved upload got 409 after a jump
 - [bug-revocation-acknowledged-before-sync](bug-revocation-acknowledged-before-sync.md): A takedown or a new key was acknowledged before any server had it on disk
 - [bug-revocation-behind-rejecting-firewall](bug-revocation-behind-rejecting-firewall.md): A revoked key saves behind a rejecting firewall

@@ -49,6 +49,8 @@ But a directory node sends none to an owner in another region, and a publisher n
 | The same after an opening at a full server | 125 | 0, and the starts are refused |
 | First save of an ffmpeg run, while openings with a wrong key use the budget of calls | up to 7.5 s | Not run. No opening makes a call |
 
+The forced retry of the first files also exposed [an older bug](bug-retry-forgets-init-section.md).
+
 Delegating a full link's starts within the region was not kept. Each start still sends its first files over that link, and a directory node also uses servers of other regions.
 
 **What remains.** An ffmpeg run waits at a server whose link refuses it, and loses its files, even if another server would admit it (`TestRunAtAFullLinkStartsAtAnotherServer`).

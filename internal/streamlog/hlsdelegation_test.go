@@ -1,6 +1,7 @@
 package streamlog_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -35,6 +36,33 @@ func TestRunAtAServerThatRefusesStartsKeepsAllFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without a playlist, only the run's record names the initialization section of a variant.
+func TestRetriedFileWithoutAPlaylistKeepsItsInitSection(t *testing.T) {
+	const fileCount, variantCount = 4, 2
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.isOwnerBusy.Store(true)
+		time.AfterFunc(5*time.Second, func() { c.isOwnerBusy.Store(false) })
+		for variant := range variantCount {
+			c.putFile(0, fmt.Sprintf("1/init_v%d.mp4", variant), formatBox("moov", fmt.Sprint(variant)))
+		}
+		for index := range fileCount {
+			// The words are the version, the track, the time scale, the start, the offset, the count, the size and the duration.
+			segmentIndex, _ := binary.Append(nil, binary.BigEndian, []uint32{0, 1, 1, uint32(2 * index), 0, 1, 0, 2})
+			for variant := range variantCount {
+				body := formatBox("sidx", string(segmentIndex)) + formatBox("moof", fmt.Sprint(variant, index))
+				c.pending.Go(func() {
+					c.putFile(0, fmt.Sprintf("1/v%d_%d.m4s", variant, index), body)
+				})
+			}
+			time.Sleep(2 * time.Second)
+		}
+		c.waitForFiles()
+		if actual := strings.Count(c.responses.String(), ".m4s 201"); actual != variantCount*fileCount {
+			c.t.Errorf("%d files are saved, expected %d:\n%s", actual, variantCount*fileCount, &c.responses)
+		}
+	})
 }
 
 func TestRunAtAFullLinkStartsAtAnotherServer(t *testing.T) {

@@ -148,9 +148,11 @@ func (r *run) saveFile(ctx context.Context, f *file, own *ticket, response *deta
 	var hasMissedPredecessor bool
 	err = r.submitInOrder(ctx, own, func(awaitsPredecessor bool) (err error) {
 		if hasMissedPredecessor = !awaitsPredecessor; f.listing.playlist == "" {
+			initSection := f.listing.initSection // assignRendition sets it only once.
 			if f.listing, err = r.getListing(f.name); err != nil {
 				return err
 			}
+			f.listing.initSection = cmp.Or(f.listing.initSection, initSection)
 		}
 		defer func() { f.hasMissedInitSection = errors.Is(err, errInitSectionMissing) }()
 		if err := r.assignRendition(ctx, f, own); err != nil {
