@@ -35,6 +35,25 @@ type clipRange struct {
 	newestNumber uint64
 	// isEndKnown is true once no segment of the range can follow newestNumber.
 	isEndKnown bool
+	// No segment was in the window from emptySince to emptyAt, and the archive had none.
+	emptySince, emptyAt time.Time
+}
+
+// addEmptyListing takes a complete listing without segments, whose request has begun at startedAt.
+func (c *clipRange) addEmptyListing(startedAt time.Time) {
+	if time.Since(c.emptyAt) >= maxPollGap {
+		c.emptySince = time.Now()
+	}
+	c.emptyAt = startedAt
+}
+
+// getStartAge returns the age of start at listing, or at the earliest time since which no segment can have expired.
+func (c *clipRange) getStartAge(listing client.WindowListing) time.Duration {
+	age := cmp.Or(listing.Time, time.Now()).Sub(c.start)
+	if time.Since(c.emptyAt) < maxPollGap {
+		age -= time.Since(c.emptySince)
+	}
+	return age
 }
 
 func (c *clipRange) getClusterTime() time.Time { return time.Now().Add(c.clockOffset) }
@@ -62,7 +81,7 @@ func (c *clipRange) findFirstNumber(listing client.WindowListing) uint64 {
 		}
 	}
 	// No segment of c has expired if its start is recent, unless dates are ahead of the clock. The oldest then continues one.
-	if len(listing.Segments) > 0 && listing.IsComplete && cmp.Or(listing.Time, time.Now()).Sub(c.start) < maxPollGap {
+	if len(listing.Segments) > 0 && listing.IsComplete && c.getStartAge(listing) < maxPollGap {
 		if oldest := listing.Segments[0]; oldest.PreviousNumber == 0 || oldest.Discontinuity {
 			return oldest.Number
 		}
@@ -86,7 +105,11 @@ func (r *Recorder) RecordClip(ctx context.Context, start, end time.Time) error {
 		}
 	}
 	for failureCount, hasListed := 0, false; ; {
+		startedAt := time.Now()
 		listing, err := r.pollWindow(ctx)
+		if r.index != nil && len(r.index.recordings) == 0 && listing.IsComplete && len(listing.Segments) == 0 {
+			r.clip.addEmptyListing(startedAt)
+		}
 		if r.index != nil && (listing.IsComplete || len(listing.Segments) > 0) {
 			failureCount, hasListed = 0, true
 			if isOver, result := r.judgeClip(listing, err); isOver {

@@ -82,3 +82,43 @@ func TestWaitingRecorderOutlastsARestartOfFourMinutes(t *testing.T) {
 		})
 	}
 }
+
+// After a restore or a takedown, the first segment names no predecessor, whether or not an earlier broadcast has expired.
+func TestFirstSegmentWithoutAPredecessorProvesNoCompleteness(t *testing.T) {
+	scheduleBroadcasts := func(f *fixture) {
+		f.scheduleBroadcast(time.Minute, 0, 1, 5, media.ContentTypeMPEGTS)
+		f.scheduleBroadcast(10*time.Minute, 0, 101, 110, media.ContentTypeMPEGTS)
+	}
+	runWithFixture(t, "restarted recorder", func(f *fixture) {
+		scheduleBroadcasts(f)
+		f.runRecorder(9*time.Second, "")
+		time.Sleep(11 * time.Minute)
+		f.runRecorder(time.Minute, "segments 1-100")
+		f.checkArchive("gap:1-100 101-110")
+	})
+	for name, test := range map[string]struct{ startDelay, pause time.Duration }{
+		"late clip":                    {startDelay: 10*time.Minute + 30*time.Second},
+		"clip from an empty window":    {startDelay: 8 * time.Minute},
+		"pause until an empty window":  {pause: 8 * time.Minute},
+		"pause until the next segment": {pause: 11 * time.Minute},
+	} {
+		runWithFixture(t, name, func(f *fixture) {
+			scheduleBroadcasts(f)
+			start := time.Now()
+			f.scheduleChange(10*time.Second, func() { time.Sleep(test.pause) })
+			time.Sleep(test.startDelay)
+			f.checkError(f.newRecorder().RecordClip(f.t.Context(), start, start.Add(10*time.Minute+6*time.Second)), "segments 1-100")
+			f.checkArchive("gap:1-100 101-103")
+		})
+	}
+}
+
+func TestClipThatWaitsForItsFirstBroadcastIsComplete(t *testing.T) {
+	for name, previousNumber := range map[string]uint64{"no predecessor": 0, "expired predecessor": 5} {
+		runWithFixture(t, name, func(f *fixture) {
+			f.scheduleBroadcast(20*time.Minute, previousNumber, 101, 110, media.ContentTypeMPEGTS)
+			f.checkError(f.newRecorder().RecordClip(f.t.Context(), time.Now().Add(-time.Minute), time.Now().Add(20*time.Minute+6*time.Second)), "")
+			f.checkArchive("101-103")
+		})
+	}
+}
