@@ -3,11 +3,13 @@ package delivery
 import (
 	"log/slog"
 	"math"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/usage"
 )
@@ -66,6 +68,32 @@ func TestViewerSecondsEndWithTheViewersLastRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestViewerThatMovesWhileItsBroadcasterIsSilentIsCounted(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		meter, table := usage.NewMeter(t.TempDir(), slog.New(slog.DiscardHandler)), f.servers["b"].slots
+		table.mu.Lock()
+		table.options.Usage = meter
+		table.mu.Unlock()
+		start, link := time.Now(), replaceServer(f.joinViewers("a", 1)[0], "b")
+		for time.Since(start) < 20*time.Second {
+			link = f.expectStatus(link, http.StatusNoContent).next
+		}
+		f.saveSegment(testStream, testBitrateBps)
+		f.expectSegment(link, 2, "")
+		expectedSeconds := (time.Since(start) - 2*segmentDuration).Seconds()
+		time.Sleep(2 * timeouts.SlotLease)
+		report, err := meter.ReadMinute(start)
+		if err != nil {
+			t.Fatal(err)
+		}
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if actual := report.Totals[testStream].ViewerSeconds; actual < expectedSeconds {
+				t.Errorf("viewer-seconds = %v, expected at least %v", actual, expectedSeconds)
+			}
+		})
+	})
 }
 
 func TestSumOfWatchTimesKeepsTheMinuteOfEach(t *testing.T) {

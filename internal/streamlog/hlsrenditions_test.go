@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/streamlog"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // variantSender sends the requests of one variant of -var_stream_map in real time. Its files differ from those of others only in a digit.
@@ -161,6 +162,25 @@ func TestVariantsThatAwaitEachResponseKeepTheirFirstFiles(t *testing.T) {
 		}
 		if actual := c.describeRendition("high") + " " + c.describeRendition("low"); actual != "high0 high1 high2 low0 low1 low2" {
 			c.t.Errorf("the renditions have %q, expected all of their files:\n%s", actual, &c.responses)
+		}
+	})
+}
+
+// ffmpeg takes any 2xx for a success, and never repeats that file.
+func TestFirstFileOfAPersistentConnectionIsSavedBeforeItsSuccessStatus(t *testing.T) {
+	runWithHLSCluster(t, func(c *hlsCluster) {
+		c.userAgent = "Lavf/59.27.100"
+		c.putFile(0, "1/high0.ts", "high0")
+		response, saved := c.responses.String(), c.describeSaved()
+		knownissue.ExpectFailure(c.t, func(t testing.TB) {
+			if strings.HasPrefix(response, "1/high0.ts 2") && !strings.Contains(saved, "high0") {
+				t.Errorf("response = %q while the window has %q, expected no 2xx before the save", response, saved)
+			}
+		})
+		c.putFile(0, "1/high.m3u8", "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:0\n#EXTINF:2.0,\nhigh0.ts\n")
+		time.Sleep(5 * time.Second)
+		if saved := c.describeSaved(); !strings.Contains(saved, "high0") {
+			c.t.Errorf("the window has %q, expected the first file:\n%s", saved, &c.responses)
 		}
 	})
 }

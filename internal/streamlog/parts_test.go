@@ -20,6 +20,7 @@ import (
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 const testPartDuration = 250 * time.Millisecond
@@ -235,17 +236,23 @@ func TestSegmentContinuesAfterTheLossOfBothHoldersInTurn(t *testing.T) {
 	})
 }
 
+// restartHoldersOfOpenSegment also returns the first number that the former processes have not reserved.
+func restartHoldersOfOpenSegment(t *testing.T) (c *testCluster, firstNumber uint64) {
+	c = startOpenSegment(t)
+	owner, backup := c.getHolders()
+	firstNumber = c.metadata.getRecord(testStream).ReservedLimit + 1
+	owner.stop()
+	backup.stop()
+	for _, holder := range []*testServer{owner, backup} {
+		holder.options.Log.Close()
+		c.startServer(holder.index, holder.disk)
+	}
+	return c, firstNumber
+}
+
 func TestRestartOfBothHoldersAbandonsTheOpenSegment(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		c := startOpenSegment(t)
-		owner, backup := c.getHolders()
-		firstNumber := c.metadata.getRecord(testStream).ReservedLimit + 1
-		owner.stop()
-		backup.stop()
-		for _, holder := range []*testServer{owner, backup} {
-			holder.options.Log.Close()
-			c.startServer(holder.index, holder.disk)
-		}
+		c, firstNumber := restartHoldersOfOpenSegment(t)
 		server := c.getBystander()
 		server.expectPartSaved(t, newPartUpload(1, 2), http.StatusOK, 2)
 		expectProblem(t, server.serveRequest(newPartUpload(1, 3, api.HeaderLastPart)), http.StatusConflict, api.ProblemIndexPassed)
@@ -257,6 +264,23 @@ func TestRestartOfBothHoldersAbandonsTheOpenSegment(t *testing.T) {
 		server.expectParts(t, 2, 1, 3)
 		expectProblem(t, server.fetchPart(2, 3), http.StatusGone, api.ProblemSegmentExpired)
 		expectProblem(t, server.fetchSegment(2), http.StatusGone, api.ProblemSegmentExpired)
+	})
+}
+
+// Clips and recordings consist of whole segments.
+func TestAcknowledgedPartsAreInAWholeSegmentAfterARestartOfBothHolders(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, _ := restartHoldersOfOpenSegment(t)
+		server := c.getBystander()
+		if response := server.serveRequest(newPartUpload(2, 0, api.HeaderLastPart, api.HeaderDiscontinuity)); response.Code != http.StatusCreated {
+			t.Fatalf("upload of the next index = %d %s, expected 201", response.Code, response.Body)
+		}
+		expected, response := server.expectParts(t, 2, 1, 3), server.fetchSegment(2)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if !bytes.Equal(response.Body.Bytes(), expected) {
+				t.Errorf("fetch of segment 2 = %d %s, expected %s", response.Code, response.Body, expected)
+			}
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // restartBroadcasts uploads size bytes under a new broadcast ID every 10 ms for duration, and returns the number of saves.
@@ -64,5 +65,21 @@ func TestForgottenBroadcastIDStartsANewBroadcastAndReusesNoNumber(t *testing.T) 
 			t.Errorf("fetch of the earlier segment of that ID = %d, expected 410", actual)
 		}
 		server.expectSaved(t, fmt.Sprint("run-", broadcastCount-1), 0, http.StatusOK, broadcastCount)
+	})
+}
+
+func TestBroadcastStaysEndedAfterAnyNumberOfLaterOnes(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		server := startCluster(t, 1, 2).servers[0]
+		for index := range 258 {
+			server.expectSaved(t, fmt.Sprint("run-", index), 0, http.StatusCreated, uint64(index+1))
+			time.Sleep(5 * time.Second)
+		}
+		response := server.serveRequest(newUpload("run-0", 1, []byte("x")))
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if response.Code != http.StatusConflict {
+				t.Errorf("upload to the first broadcast = %d %s, expected 409", response.Code, response.Body)
+			}
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/testkit/testcluster"
 	"bitlark.example/bitlark/internal/testkit/testwait"
 )
@@ -71,4 +72,30 @@ func TestKeyInUseOutlastsARestoreDuringAPauseOfAllNodes(t *testing.T) {
 		return nil
 	})
 	waitForUploadStatus(t, c, http.StatusCreated, "show", key, "first", 1)
+}
+
+func TestUnusedFirstKeyOutlastsARestoreOfAnEarlierBackup(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Regions: 1})
+	earlierKey, backupPath := c.CreateKey("earlier"), filepath.Join(t.TempDir(), "backup.json")
+	c.RunCommand("etcd", "backup", backupPath)
+	key := c.CreateKey("show")
+	c.KillNode(etcdID)
+	c.ReplaceDisk(etcdID, t.TempDir())
+	c.RestartNodes(etcdID)
+	c.RunCommand("etcd", "restore", backupPath)
+	waitForUploadStatus(t, c, http.StatusCreated, "earlier", earlierKey, "first", 0)
+	var status int
+	testwait.WaitUntil(t, progressTimeout, func() (err error) {
+		status, _, err = requestStatus(t.Context(), http.MethodPut, c.DirectoryURLs[0]+"/v1/streams/show/broadcasts/first/segments/0", key, []byte("content"))
+		if status >= http.StatusInternalServerError {
+			return fmt.Errorf("status of the upload = %d, expected a final one", status)
+		}
+		return err
+	})
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if status != http.StatusCreated {
+			t.Errorf("status of an upload with the first key = %d, expected 201", status)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"bitlark.example/bitlark/internal/lab/linksim"
 	"bitlark.example/bitlark/internal/lab/report"
 	"bitlark.example/bitlark/internal/lab/workload"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // smallFleet has room for about 5,200 new viewers on 12 servers, and 2,400 background viewers.
@@ -145,6 +146,20 @@ func TestViewersOfAFailedServerResume(t *testing.T) {
 			t.Errorf("after %s, resumes = %+v and checked promises = %v, expected all to resume and no promise checked", fault, resumed, result.CheckedPromises)
 		}
 	}
+}
+
+func TestViewersOfACutOffRegionResumeInTime(t *testing.T) {
+	const maxResumeMilliseconds = 4000
+	const event = "  - {at: 5s, type: partition, target: {region: 0}, for: 20s}\n"
+	resumed := simulateEvents(t, baseline.Flags{Policy: baseline.ProductPolicy}, event).DisplacedResume
+	if resumed.Count == 0 || resumed.InfiniteCount > 0 {
+		t.Fatalf("resumes = %+v, expected that the region's viewers resume", resumed)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if resumed.P99 > maxResumeMilliseconds {
+			t.Errorf("resumes = %+v, expected a p99 of at most %d ms", resumed, maxResumeMilliseconds)
+		}
+	})
 }
 
 func TestRandomDelayShortensTheJoinsOfABaseline(t *testing.T) {

@@ -164,6 +164,20 @@ func TestVideoAfterTenSecondsOfAudioIsPlayable(t *testing.T) {
 	}
 }
 
+// Players wait for the audio of each segment, and cannot add a track.
+func TestPausedOrLateAudioCausesNoDiscontinuity(t *testing.T) {
+	for _, start := range []time.Duration{0, 4 * time.Second} {
+		result := cutIrregularInput(t, func(_ *Group, _ *elementary.Frame, isVideo bool, at time.Duration) bool {
+			return isVideo || at < start || at >= 16*time.Second
+		})
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if strings.Contains(result.segments, "!") {
+				t.Errorf("no audio from %v to 16 s: result = %+v, expected silence instead of a discontinuity", start, result)
+			}
+		})
+	}
+}
+
 // Each keyframe of the probe has another format, and the last is large.
 func TestProbeCopiesEachFrameOnce(t *testing.T) {
 	const keyframeCount, largeBytes = 200, 1 << 20
