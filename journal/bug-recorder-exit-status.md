@@ -26,3 +26,15 @@ A later independent, model-run test killed a recorder that waited for its first 
 
 A waiting recorder now writes an index without recordings, with the time of its latest proof that nothing is missing, every 30 s. At first that was a minute, and a further test found false gaps after restarts of 230 s. Without that time, each restart before a first broadcast would fail.
 A clock that differs between two recorders moves the limit of 285 s by that difference. Test: `TestRestartedRecorderOfAnArchiveWithoutEntriesFailsOnlyIfSegmentsMayHaveExpired`.
+
+## A first segment without a predecessor
+
+A further independent, model-run test let a broadcast expire unrecorded, restored etcd without a backup or took the stream down, and ran another broadcast. A clip of both, and a restarted recorder without entries, stored only the second and exited with 0.
+
+That broadcast's first segment has `previous_number` 0, which an archive without entries took for proof that nothing precedes it. Now it proves nothing: the number must be 1, the clip's start recent, or the polls never a window apart.
+That change alone would fail a clip that waits over 285 s for such a broadcast, so a clip now also counts the time for which it has seen an empty window.
+
+**Cost.** A clip that is requested over 285 s after its start, and begins before such a segment, exits with 1 even if nothing was broadcast.
+**What remains, by reading.** A clip that is requested sooner cannot see a broadcast that a takedown has removed before its expiry.
+
+Tests: `TestFirstSegmentWithoutAPredecessorProvesNoCompleteness` and `TestClipThatWaitsForItsFirstBroadcastIsComplete`.
