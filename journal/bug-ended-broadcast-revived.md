@@ -64,7 +64,7 @@ Each lost. No time bounds a late upload, because a client or a paused proxy may 
 got 409 instead of 201, and etcd had 300 more keys. It lost, because no such key can ever be deleted. The full workload ends 720,000 broadcasts a day. At an assumed 100 bytes for a key, that fills
 etcd's 8 GiB in four months, which stops every start and failover.
 
-## The limit as part of the fault model
+## What the proof covers
 
 The proof was read again for a hidden promise of availability, which had invalidated other proofs. It has three premises.
 
@@ -74,7 +74,8 @@ The proof was read again for a hidden promise of availability, which had invalid
 | Clients choose IDs freely | IDs that rise, or that the server issues, need only a high-water mark. That is another API, and would refuse every existing publisher with random IDs |
 | A stream can always start another broadcast with its key | The list could be reset by a new key, and refuse starts while it is full. That is exact, but a daily broadcaster is locked out every 256 days without any fault |
 
-The third is a promise of availability, but it holds without faults, so "answer 503" would end the product's normal use. The proof stands for the API as it is.
+The third is a promise of availability, but it holds without faults, so "answer 503" would end the product's normal use. The proof stands for arbitrary IDs.
+The shipped clients could choose rising IDs beside those, which was not tried. So this is a known issue, and no limit of the fault model.
 
-`TestForgottenBroadcastIDStartsANewBroadcastAndReusesNoNumber` replaces the expected failure, with the same 258 broadcasts. The 256th newest ID gets 409 `broadcast-ended`. The forgotten one gets 409 `stream-busy`
+`TestForgottenBroadcastIDStartsANewBroadcastAndReusesNoNumber` checks the present answer, with the same 258 broadcasts. The 256th newest ID gets 409 `broadcast-ended`. The forgotten one gets 409 `stream-busy`
 while the current broadcast uploads, and afterwards the next number with a discontinuity. Its old number stays 410.

@@ -22,6 +22,7 @@ A server stores when it last saved, and whether it has stopped cleanly. etcd has
 [Restores and unwritten crashes](bug-usage-forgets-losses.md) were fixed later.
 
 **Still open.** A disk that is cloned under a new ID is not detected.
-A viewer that moves while its broadcaster is silent is not counted until the next video.
+A viewer that moves while its broadcaster is silent is not counted until the next video: 0 of 21 s in `TestViewerThatMovesWhileItsBroadcasterIsSilentIsCounted`, an expected failure.
+A count from the first request was not tried, because a resuming viewer can have requests at two servers, which would both count it.
 
 **Tests.** `TestViewerSecondsEndWithTheViewersLastRequest`, `TestOnlyMinutesFromTheLastSaveBeforeACrashAreLossy`, `TestSettledMinuteDoesNotGrow`, `TestUsageNamesEachServerWhoseShareMayBeLost`.

@@ -44,7 +44,7 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | `bitlark publish` misses a loss of a multiple of 16 packets | Not reached |
 | SRT's key is in clear text; a pause of the audio stops players; SRT carries only two tracks | Not reached. The manual states them |
 | A second encoder replaces the active one in a failover; SRT's connect timeout fails in one | Not reached. The reconnect after that timeout is [fixed](bug-exited-srt-caller-holds-stream.md) |
-| VLC opened no broadcast; a waiting part keeps a dead broadcast busy for 6 s | Not reached |
+| VLC opened no broadcast; a waiting part keeps a dead broadcast busy for 6 s | VLC is refuted: with `access=rtmp`, and `access=avio` over RTMP and SRT, a file of 10 s gave five segments. Debian's VLC has no module for `access=srt`, and fails before it connects. The part was not reached |
 
 ## Renditions and parts
 
@@ -62,8 +62,8 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A listing calls a rendition without a whole segment offline | [Fixed](bug-final-answers-without-evidence.md) |
 | A fast, distant viewer of parts gets `slow-link` | [Partly fixed](fault-runs-with-parts.md): one cause, and the run was not repeated |
 | hls.js stops at a broadcast with only audio | [The player's fault](faults-of-stock-players.md). Its other three stops were not reached |
-| A restart of both holders abandons the open segment, and a forced failover the part in flight | Not reached |
-| Viewers of parts are cut off after an owner's crash; a playlist's start moves back; a waiting viewer reports false timeouts | Not reached |
+| A restart of both holders abandons the open segment, and a forced failover the part in flight | Not reached. The restart is a known issue: the parts stay fetchable, as promised, but no clip or recording has them |
+| Viewers of parts are cut off after an owner's crash; a playlist's start moves back; a waiting viewer reports false timeouts | The timeouts are [reproduced](bug-first-join-reports-timeouts.md). The rest was not reached |
 | Endless 204s after 32 quick restarts; withheld segments beside a silent rendition | Not repeated. The first two rows may cover them |
 
 ## Uploads, numbers and the operator's tools
