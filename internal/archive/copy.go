@@ -155,8 +155,9 @@ func (r *Recorder) findGapStart(listing client.WindowListing, listed client.Wind
 		start = max(start, getGapStart(next.getEntry()))
 	}
 	// PreviousNumber can be too low after the loss of both holders, which the listing shows only until the lost window has expired.
+	// It is 0 after a restore or a takedown, whatever has expired before.
 	isNew, isPreviousListed := next.recording == nil, listed.Number != listing.Segments[0].Number
-	isAdjacent := listed.PreviousNumber == start-1 && (isNew || isPreviousListed || start == 1)
+	isAdjacent := listed.PreviousNumber != 0 && listed.PreviousNumber == start-1 && (isNew || isPreviousListed)
 	startsWindow := listed.PreviousNumber == 0 && r.tail.isIdle() && start > r.tail.newestNumber
 	if listing.IsComplete && (isAdjacent || startsWindow) {
 		return listed.Number
