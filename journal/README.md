@@ -291,6 +291,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-waits-for-refused-files](bug-ffmpeg-waits-for-refused-files.md): ffmpeg's files waited for files that could not be saved
 - [bug-final-answers-without-evidence](bug-final-answers-without-evidence.md): Final answers rested on a cache, or on a pair that may be superseded
 - [bug-first-files-split-between-servers](bug-first-files-split-between-servers.md): An ffmpeg run's first files reached different servers while starts were refused
+- [bug-first-join-reports-timeouts](bug-first-join-reports-timeouts.md): A Go viewer that joins during a broadcast's first segment reports timeouts
 - [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then
 - [bug-flaky-stock-viewer-check](bug-flaky-stock-viewer-check.md): The check of stock viewers ignored a valid marker
 - [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
