@@ -413,3 +413,9 @@ The following tables have the definitions above, and the same limits.
 | copy | 5.7 | 2.0 | 1.0 | 1.5 | 364 | 329 | 2.4 | 57.7 |
 | handshake | 469 | 5.0 | 1.0 | 7.5 | 1811 | 808 | 1.0 | 1.7 |
 | cores | 28.0 |  |  |  |  | 324 |  | 11.6 |
+
+## The last run of 0.8.0
+
+**Question.** Since 3f1acc28, a region that is cut off sends its new viewers elsewhere, the refusal of starts has changed twice, and a change that admitted more joins in a surge was undone. All of that was measured only on one machine.
+Does the cut-off region still refuse joins for 19 s, do 60,000 starts still succeed, and does every acknowledged segment stay fetchable with one content? Only the full fleet has 14 regions and those rates.
+The hosts' sizes and the commands are the same. There is one run, with seed 1, whatever its result.
