@@ -59,17 +59,30 @@ Three servers with 400 streams each shared a core with busy loops, and 20 broadc
 The cost: servers that share their cores keep no reserve, and refuse starts only once they are saturated.
 
 **Starts then overloaded shared cores.** Another such test found more late saves than before the reserve. Between two shortages, each of six servers took the others' five sixths of the core for spare time.
-Now a server that has lacked CPU time for 2 s in all takes its use at that time for its capacity, until 30 s after the last shortage. It still starts 2 broadcasts a second, because the other processes may have ended.
+This is open, and `TestStartsOnASharedCoreStayNearItsCapacity` is the expected failure. One attempt, c7664c3e, was undone.
+In it, a server that had lacked CPU time for 2 s in all took its use at that time for its capacity, until 30 s after the last shortage. It still started 2 broadcasts a second, because the other processes might have ended.
 3,200 broadcasts on 6 servers and one core, in runs that are invalid because viewers wait for refused streams, on a busy machine:
 
 | Build | Late saves in each run | Dropped uploads |
 |---|---|---|
-| Without that rule | 17,192; 10,496 | 331; 291 |
+| **Without that rule, as today** | 17,192; 10,496 | 331; 291 |
 | Counting only `IsSaturated`, and not the delay of the event queue | 17,430; 1,565 | 173; 285 |
-| **Counting both** | 84; 264; 3,165 | 30; 67; 131 |
+| Counting both | 84; 264; 3,165 | 30; 67; 131 |
 
-The core still fills, because nothing limits the starts before the first shortage. 1,200 broadcasts that fit had no violation, and a first save's p99 of 0.7 s. Beside 5 and 8 busy loops, 20 starts took 0.2 and 0.4 s.
-The cost: after a pause of 0.3 s beside `SCHED_IDLE` loops they took 3.2 s instead of 0.1 s (one run each).
+The core still filled, because nothing limited the starts before the first shortage. 1,200 broadcasts that fit had no violation, and a first save's p99 of 0.7 s. Beside 5 and 8 busy loops, 20 starts took 0.2 and 0.4 s.
+After a pause of 0.3 s beside `SCHED_IDLE` loops they took 3.2 s instead of 0.1 s (one run each).
+
+**That attempt made idle servers refuse starts after a pause.** An independent, model-run test of it found this. The use of a lightly loaded server at a stall is at most its demand, so any later use exceeded 80% of the estimate.
+Three servers held 240 broadcasts, with about 0.1 of 4 cores each. From 6 s after the fault, 200 more started within 10 s, and followed `Retry-After`:
+
+| Fault | Refused with the attempt | Slowest start | Refused after undoing it, one run | Slowest start |
+|---|---|---|---|---|
+| For 4 s, the servers run for 10 ms of every 200 ms | 134 | 47 s | 0 | 0.1 s |
+| A pause of 4 s | 134 | 51 s | Not run | |
+| A pause of 2 s | 134 | Not recorded | 0 | 0.1 s |
+
+A pause is an ordinary fault at any load, whereas the older bug needs shared cores and more broadcasts than fit. The attempt's test had no case in which the shortage had ended.
+`TestIdleServerAcceptsAllStartsAfterAPause` has it, and gets 20 of 200 starts with the attempt. Doubling the minimum rate for each 2 s without a shortage was not tried.
 
 **ffmpeg runs did not start at a refusing server, although others had room.** Their files avoided it only as a slow server, and slowness is ignored if over a third of a region reports it.
 A reported flag, `RefusesStarts`, had no such limit, because the other servers refuse starts before they are full. With 22 busy loops on the core of two of four servers, 1 of 10 runs saved no file without it,
@@ -84,5 +97,5 @@ and those servers counted 159 refusals. With it, all saved 12 of 12 files, witho
 
 ## Tests
 
-`TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestStartsOnASharedCoreStayNearItsCapacity`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
+`TestSaturatedServerLimitsStartsBeforeSavesAreLate`, `TestStartsLeaveAReserveOfCPUTime`, `TestIdleServerAcceptsAllStartsAfterAPause`, `TestStartsOnCoresWithRoomAreNotSlowed`, `TestRefusedStartGoesToAServerWithCPUTime`,
 `TestBroadcastThatStartsAfterRefusalsLosesNoLaterSegment`, `TestUsageIsTheMeanOfOneSegmentDuration` and `TestQuotaLimitsTheCoresAndMayChange`.

@@ -75,7 +75,7 @@ The first one's publisher used to send the lagging rendition only after the lead
 | Store the `DeferredMinimum` again | It brings back the worse bugs above |
 
 **The cost** is that the forced jump comes earlier: at index 2,153 instead of 2,859 in that run. A single uploader that sends a lagging rendition only after the leading one's answer gets one 503 there,
-and loses one upload of the lagging rendition. It did so at the later index too.
+and loses one upload of the lagging rendition. It did so at the later index too. `TestSequentialUploaderLosesNothingAtAJump` is the expected failure, and loses two with a lag of two indexes.
 
 The schedules rarely reach a renewal. With reservations of 24 and 40 positions, 400 seeds of each of the three kinds with cold starts passed too, and so did 400 with cold starts that were a minute old.
 
@@ -104,15 +104,21 @@ Four jumped, and their slowest part took 0.4 to 1.4 s. Before, none jumped, and 
 It also needs the survivor to have or receive the upload that the lost epoch went without.
 `TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart` and `TestSegmentThatALostEpochHasClosedEarlyGetsNoPartThatWasInFlight` are the expected failures.
 
-No rule keeps all promises here. An owner has sent the entry E to its backup, and gets no answer. Consider three runs:
+An attempt to prove that no rule keeps all promises here failed. An owner has sent the entry E to its backup, and gets no answer. Consider three runs:
 
 1. The backup stores and delivers E. Its host then fails for good, which also causes a cold start, as that of an external etcd's leader does.
 2. The owner has crashed, and E is lost. The backup takes over, and the publisher gives up on E and skips ahead.
 3. The owner is only cut off, and the backup's side runs as in 2. That side is then lost, and etcd starts from a copy from before the takeover.
 
-The owner has the same inputs in 1 and 3. In 1, E is on two servers and one has crashed, so the owner must serve E under its number. The backup's side has the same inputs in 2 and 3.
+The argument was that the owner has the same inputs in 1 and 3. In 1, E is on two servers and one has crashed, so the owner must serve E under its number. The backup's side has the same inputs in 2 and 3.
 In 2, it must close an open segment with its saved parts, and continue the numbers without a gap. So in 3, E's number has two contents.
-A fix must give up the window in run 1, or the early close and the consecutive numbers in run 2, which is a failover without any fault of etcd.
+
+An independent, model-run review found that this shows only what follows from three choices of the design: a backup delivers before its owner's commit, and a failover closes an open segment and skips no number.
+
+- No promise requires the delivery in run 1. A backup that waited for the owner's commit would let the survivor drop E, at a cost in latency. That was not built.
+- The early close and the consecutive numbers of run 2 are rules of parts, and none of the six promises, which allow a marked gap.
+- The owner's inputs differ: its new backup answers in 1, and is lost in 3. So run 1 needs a second failure, and a fix need not lose media in a single crash.
+- The argument covers only the part in flight. The first attempt below fixes the later part.
 
 Three fixes were built and run in the simulation. None was kept, because each loses media in a single crash, while the bug needs a partition, the loss of servers and an undetected rollback.
 
@@ -135,8 +141,13 @@ about 1 h for three renditions with parts of 0.2 s. Until then, each cancelled a
 
 **A rendition that is ahead waits for the others** before a deferred jump, and up to 6 s for a silent one. A rendition that is silent or skips an index then loses its pending numbers, because nothing is closed early.
 `TestSkippingRenditionKeepsItsPendingNumbersAtADeferredJump` is the expected failure for a skip.
-Without a holder's failure, renditions that are never level wait, once, at the forced jump, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
+Without a holder's failure, renditions that are never level wait at the forced jump, and no number is abandoned. `TestLeadingRenditionDoesNotWaitForAJump` is the expected failure.
 A fix needs pending numbers that outlast a jump, which was not attempted.
+
+**That wait recurs at each return of a flapping etcd.** One answer makes the jump urgent for 3 s, which is too short to close the pending numbers. The earlier forced jump caused this between 75% and 99% of a reservation.
+An independent, model-run test paused etcd for 7 s of every 8 s, with a silent rendition. In two runs of 45 s, 4 and 5 saves took 2.4 to 2.7 s, without a jump, a loss or a late viewer.
+`TestRenditionWaitsOnceInACrashLoop` is the expected failure. An urgent jump also skips the minute after a cold start, so a crash loop can stop such a broadcast at its seal.
+Requiring that minute would cover restarts but not pauses, and was not tried.
 
 **If every clock is behind at the cold start,** no rule helps. Start etcd twice from one copy, with the same readings of all clocks and servers with empty disks. Both runs have the same inputs, so a stream gets the same first number.
 Only a random first number would differ, and later numbers must exceed it. That proves nothing if some clock is right: the minimum comes from the clock of the one process that raises it,

@@ -27,9 +27,6 @@ const (
 	startFillTime = 2 * utilizationPeriod
 	// cautiousStartRate broadcasts start each second instead if the streams are too few to show the cost of one.
 	cautiousStartRate = 10
-	// minSharedStartRate broadcasts start each second even if the process uses all the CPU time that other processes have left it,
-	// because those may have ended.
-	minSharedStartRate = 2
 	// With fewer than minOverloadStreamCount streams, a lack of CPU time has another cause, which refused starts would not remove.
 	minOverloadStreamCount = 128
 	// The retry hint of a refused start grows with the duration of the overload.
@@ -46,10 +43,7 @@ type overloadState struct {
 	// startFraction is the part of a start that the ticks have not yet added to startCount.
 	startFraction float64
 	// growthRate is the mean rise of streamCount in a second, over about utilizationPeriod.
-	growthRate float64
-	// starvedTime is how long the process has lacked CPU time since limitedSince, and grantedCores its use in the latest such tick.
-	starvedTime    time.Duration
-	grantedCores   float64
+	growthRate     float64
 	streamCount    int
 	utilization    float64
 	busyTime       time.Duration
@@ -77,24 +71,17 @@ func (o *overloadState) observeTick(now time.Time, load serverLoad) (runsTimers 
 		o.growthRate += weight * (float64(max(load.streamCount-o.streamCount, 0))/elapsed.Seconds() - o.growthRate)
 		o.busyTime, o.streamCount, o.observedAt = load.busyTime, load.streamCount, now
 	}
-	steadyCores, isStarved := load.usage.UsedCores-o.growthRate*startCPUTime.Seconds(), load.lacksCPU || load.isSaturated
-	cpuShare := steadyCores / load.usage.MaxCores
-	isProcessFull := isStarved || cpuShare > maxCPUShare
+	cpuShare := (load.usage.UsedCores - o.growthRate*startCPUTime.Seconds()) / load.usage.MaxCores
+	isProcessFull := load.lacksCPU || load.isSaturated || cpuShare > maxCPUShare
 	switch {
 	case (isProcessFull && load.streamCount >= minOverloadStreamCount) || o.utilization > maxUtilization:
-		if o.overloadedAt = now; isStarved {
-			o.starvedTime, o.grantedCores = o.starvedTime+ownership.TickInterval, load.usage.UsedCores
-		}
+		o.overloadedAt = now
 		o.startCount.Store(0)
 		o.limitedSince.CompareAndSwap(nil, &now)
 	case now.Sub(o.overloadedAt) > maxStartRetryDelay:
 		o.limitedSince.Store(nil)
-		o.starvedTime = 0
 	default:
 		rate := o.computeStartRate(cpuShare)
-		if o.starvedTime >= utilizationPeriod && o.grantedCores > 0 { // On shared cores MaxCores is more than the process can get.
-			rate = min(rate, max(o.computeStartRate(steadyCores/o.grantedCores), minSharedStartRate))
-		}
 		var addedCount float64
 		addedCount, o.startFraction = math.Modf(o.startFraction + rate*ownership.TickInterval.Seconds())
 		o.startCount.Store(min(max(o.startCount.Load(), 0)+int64(addedCount), int64(math.Ceil(rate))))

@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/host/cpu"
 	"bitlark.example/bitlark/internal/streamlog/ownership"
 	"bitlark.example/bitlark/internal/streamlog/segmentlog/memfs"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 // queueDelay is that of a real server whose core has just become full. journal/limits-of-one-core.md has the run.
@@ -104,36 +105,42 @@ func TestStartsOnCoresWithRoomAreNotSlowed(t *testing.T) {
 	}
 }
 
-// Six servers share one core, so each is saturated at a sixth of its MaxCores.
-func TestStartsOnASharedCoreStayNearItsCapacity(t *testing.T) {
-	const grantedCores, capacityCount, offeredRate = 1.0 / 6, 800, 40
-	var overload overloadState
-	now, streamCount := time.Now(), capacityCount
-	observeLoad := func(duration time.Duration, isSaturated bool) (acceptedCount int) {
-		for range duration / ownership.TickInterval {
-			now = now.Add(ownership.TickInterval)
-			usage := cpu.Usage{UsedCores: grantedCores * float64(streamCount) / capacityCount, MaxCores: 1}
-			overload.observeTick(now, serverLoad{streamCount: streamCount, usage: usage, isSaturated: isSaturated})
-			for range offeredRate * ownership.TickInterval / time.Second {
-				if overload.checkStart(testStream) == nil {
-					acceptedCount++
-				}
+// offerStarts runs the ticks of duration, and offers startsPerTick starts after each. It returns the count of accepted starts.
+func offerStarts(overload *overloadState, load serverLoad, duration time.Duration, startsPerTick int) (acceptedCount int) {
+	for range duration / ownership.TickInterval {
+		overload.observeTick(overload.observedAt.Add(ownership.TickInterval), load)
+		for range startsPerTick {
+			if overload.checkStart(testStream) == nil {
+				acceptedCount++
 			}
 		}
-		return acceptedCount
 	}
-	observeLoad(utilizationPeriod, true)
-	if actual, expected := observeLoad(10*time.Second, false), 10*minSharedStartRate; actual < expected-1 || actual > expected {
-		t.Errorf("%d starts are accepted in 10 s at the use of the saturation, expected %d", actual, expected)
+	return acceptedCount
+}
+
+// The use of a paused process is below its demand, and shows nothing about its capacity.
+func TestIdleServerAcceptsAllStartsAfterAPause(t *testing.T) {
+	const streamCount, startsPerTick, duration = 160, 2, 10 * time.Second
+	overload := overloadState{observedAt: time.Now(), streamCount: streamCount}
+	offerStarts(&overload, serverLoad{streamCount: streamCount, usage: cpu.Usage{UsedCores: 0.02, MaxCores: 4}, lacksCPU: true}, 4*time.Second, 0)
+	actual := offerStarts(&overload, serverLoad{streamCount: streamCount, usage: cpu.Usage{UsedCores: 0.1, MaxCores: 4}}, duration, startsPerTick)
+	if expected := startsPerTick * int(duration/ownership.TickInterval); actual != expected {
+		t.Errorf("%d starts are accepted in the %v after the pause, expected %d", actual, duration, expected)
 	}
-	streamCount = capacityCount / 4
-	if actual, expected := observeLoad(5*time.Second, false), 5*offeredRate; actual != expected {
-		t.Errorf("%d starts are accepted at a quarter of that use, expected %d", actual, expected)
+}
+
+// Six servers share one core, so each is full at a sixth of its MaxCores. It is then saturated in every other period.
+func TestStartsOnASharedCoreStayNearItsCapacity(t *testing.T) {
+	const capacityCount, startsPerTick, periodCount = 800, 4, 16
+	overload := overloadState{observedAt: time.Now(), streamCount: capacityCount}
+	load := serverLoad{streamCount: capacityCount, usage: cpu.Usage{UsedCores: 1.0 / 6, MaxCores: 1}}
+	for range periodCount {
+		load.isSaturated = !load.isSaturated
+		load.streamCount += offerStarts(&overload, load, utilizationPeriod, startsPerTick)
 	}
-	streamCount = capacityCount
-	observeLoad(maxStartRetryDelay, false)
-	observeLoad(utilizationPeriod/2, true)
-	if actual, expected := observeLoad(5*time.Second, false), 5*offeredRate; actual != expected {
-		t.Errorf("%d starts are accepted after a later, short saturation, expected %d", actual, expected)
-	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if expected := capacityCount * 11 / 10; load.streamCount > expected {
+			t.Errorf("a server with a capacity of %d streams has %d, expected at most %d", capacityCount, load.streamCount, expected)
+		}
+	})
 }

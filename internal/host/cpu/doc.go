@@ -26,8 +26,7 @@
 // displaced ones.
 //
 // A server that holds 128 streams starts no broadcast while it is saturated, or uses 80% of its processors or quota.
-// Other processes on its cores count only by the delays that they cause: for 30 s after 2 s of such delays, the server takes
-// its use at that time for its capacity, and starts only 2 broadcasts a second above 80% of it.
+// Other processes on its cores count only by the delays that they cause.
 //
 // The backlog is the time for which deliveries have waited without a break, and without yielding to resumes. From 1 s,
 // a viewer whose segment still waits 5 s after its save loses its slot, and a waiting window fetch gets 503. From 2 s,

@@ -139,3 +139,71 @@ func TestRenewalJumpBlocksNoUploadWhileTheMetadataStoreCannotTakeIt(t *testing.T
 		}
 	}
 }
+
+// The uploader sends y, with a lag of two indexes, only after the save of x. So y cannot catch up while x waits.
+func TestSequentialUploaderLosesNothingAtAJump(t *testing.T) {
+	const indexCount, lagCount = 2400, 2
+	countLosses := func(hasColdStart bool) (lossCount int) {
+		p := startRenditionPublisher(t, time.Minute)
+		if hasColdStart {
+			p.sim.raiseColdStartMinimum()
+		}
+		for index := uint64(1); index <= indexCount; index++ {
+			for attemptCount := 1; p.sim.saveAtOwner(p.buildRequest("x", index)) == 0; attemptCount++ {
+				if attemptCount == 2 {
+					t.Fatalf("index %d of x has no number after %d attempts, expected a save", index, attemptCount)
+				}
+			}
+			if index > lagCount && p.sim.saveAtOwner(p.buildRequest("y", index-lagCount)) == 0 {
+				lossCount++
+			}
+		}
+		p.sim.requireNoViolation(t)
+		return lossCount
+	}
+	if actual := countLosses(false); actual != 0 {
+		t.Fatalf("%d uploads of y are lost without a cold start, expected 0", actual)
+	}
+	actual := countLosses(true)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual != 0 {
+			t.Errorf("%d uploads of y are lost after a cold start, expected 0", actual)
+		}
+	})
+}
+
+// Rendition y is silent past the urgent position, near index 2,150. The metadata store is in a crash loop, and answers one read each time.
+func TestRenditionWaitsOnceInACrashLoop(t *testing.T) {
+	const lastLaggingIndex, returnCount, indexesPerReturn = 2200, 4, 4
+	p := startRenditionPublisher(t, time.Minute)
+	p.sim.raiseColdStartMinimum()
+	p.saveLaggingIndexes(1, 1600)
+	p.sim.metadataDownUntil = p.sim.now.Add(time.Hour)
+	p.sim.runFor(3 * time.Second)
+	p.saveLaggingIndexes(1601, lastLaggingIndex)
+	owner, waitCount := p.sim.listHolders()[0], 0
+	for index := uint64(lastLaggingIndex + 1); index <= lastLaggingIndex+returnCount*indexesPerReturn; index++ {
+		if index%indexesPerReturn == 0 {
+			p.sim.metadataDownUntil = time.Time{}
+			minNumber := p.sim.raiseColdStartMinimum()
+			if !p.sim.runUntil(5*time.Second, func() bool { return owner.node.GetRecord(streamName).Store.ColdStartMinimum == minNumber }) {
+				t.Fatalf("the owner has not read the minimum %d after 5s", minNumber)
+			}
+			p.sim.metadataDownUntil = p.sim.now.Add(time.Hour)
+		}
+		submittedAt := p.sim.now
+		if p.sim.saveAtOwner(p.buildRequest("x", index)) == 0 {
+			t.Fatalf("index %d of x has no number, expected a save", index)
+		}
+		if p.sim.now.Sub(submittedAt) > time.Second {
+			waitCount++
+		}
+		p.sim.runFor(2 * time.Second)
+	}
+	p.sim.requireNoViolation(t)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if waitCount > 1 {
+			t.Errorf("%d waits in %d returns of the metadata store, expected at most 1", waitCount, returnCount)
+		}
+	})
+}
