@@ -59,7 +59,24 @@ Now a segment skips only the keyframes of one delay: those that the parts had pa
 | A stall of 0.8 s, or of 1.5 s before each second keyframe | 2 s, or 4 s | The same |
 
 A first attempt fixed the end of the delay when the first track had the keyframe. That was too early if another track lagged, and gave 6.12 s for 6 s of video.
-Cost: a segment that ends at a second delayed keyframe lists up to the delay more than its pictures last, and the next one less. Test: `TestDelayBeforeEachKeyframeAtMostDoublesASegment`.
+Cost: a segment that ends at a second delayed keyframe lists up to the delay more than its pictures last, and the next one less.
+
+### A second delay
+
+Another independent, model-run test found that cost too high. After two stalls of 2.5 s, 2 s of media were listed as 0.1 s, and Shaka Player skipped them.
+Now a keyframe of a later delay ends the segment only if the parts have passed it by at most a quarter of the segment's media. The next segment then lists at least half a target.
+
+| Listed/real seconds at a real ingress, with keyframes every 2 s | Before | After |
+|---|---|---|
+| Stalls of 2.5 s every 3 s | 5.9/4, 0.1/2 | 6/6. Shaka Player, hls.js and video.js decode all audio |
+| Stalls of 5.5 s every 6 s | 8.8/4, 1.3/6 | 8.8/8, 11.7/12 |
+| A stall of 1.9 s before each keyframe | Not measured | 7.1/6, 6.3/6, and 2.7/4 at the end. Shaka Player still skips 10% of the audio, and the other two none |
+
+A first attempt limited the error relative to that of the previous cut. The errors then added up, to a last segment of 1.3/6.
+
+Cost: segments are longer during repeated stalls. If no keyframe arrives in time, no rule gives both exact durations and a limit, because the parts are already published. `TestRepeatedStallsKeepExactDurations` is the expected failure.
+`TestRepeatedVideoStallsLimitSegmentDurationsAndTheirErrors` replaces a test that allowed 4 s plus the delay and any error. It allows 6 s of media for that input, limits the errors, and adds two periods.
+`TestSecondVideoStallEndsItsSegmentAtAKeyframeThatIsInTime` has the reported case.
 
 ## Open
 

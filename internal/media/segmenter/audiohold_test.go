@@ -122,20 +122,71 @@ func TestDelayedKeyframeEndsNoSegmentThatHasPassedIt(t *testing.T) {
 	}
 }
 
-func TestDelayBeforeEachKeyframeAtMostDoublesASegment(t *testing.T) {
-	const interval, lead = 2 * time.Second, 300 * time.Millisecond
-	for delay := 800 * time.Millisecond; delay < interval; delay += 100 * time.Millisecond {
-		arrivals := slices.Concat(generatedTrack{}.generateFrames(0), generatedTrack{}.generateFrames(1))
-		for index, next := range arrivals {
-			if offset := (next.at + lead) % interval; next.at > 3*time.Second {
-				arrivals[index].at = max(next.at, next.at-offset+delay+offset/4)
-			}
-		}
-		durations, _ := cutArrivals(t, append(arrivals, generatedTrack{isAudio: true}.generateFrames(0)...))
-		if expected := 2*interval + delay; slices.Max(durations) > expected {
-			t.Errorf("delay of %v: durations = %v, expected at most %v", delay, durations, expected)
+// listedSegment has the duration that a playlist lists for a segment, and that of its pictures.
+type listedSegment struct{ duration, videoDuration time.Duration }
+
+// cutStalledVideo returns the segments of two video tracks that stall for delay once in each period, from 300 ms before its start.
+func cutStalledVideo(t *testing.T, period, delay time.Duration) (segments []listedSegment) {
+	t.Helper()
+	const lead, frameDuration = 300 * time.Millisecond, 40 * time.Millisecond
+	arrivals := slices.Concat(generatedTrack{}.generateFrames(0), generatedTrack{}.generateFrames(1))
+	for index, next := range arrivals {
+		if offset := (next.at + lead) % period; next.at > 3*time.Second {
+			arrivals[index].at = max(next.at, next.at-offset+delay+offset/8)
 		}
 	}
+	var open listedSegment
+	writeArrivals(t, append(arrivals, generatedTrack{isAudio: true}.generateFrames(0)...), Options{
+		SegmentDuration: 2 * time.Second, PartDuration: time.Second / 2, MaxSegmentBytes: 4 << 20,
+		EmitPart: func(part Part) error {
+			if part.Rendition != 0 {
+				return nil
+			}
+			open.duration += part.Duration
+			if open.videoDuration += time.Duration(media.CountVideoFrames(part.Body).Frames) * frameDuration; part.IsLast {
+				segments, open = append(segments, open), listedSegment{}
+			}
+			return nil
+		},
+	})
+	return segments
+}
+
+func TestRepeatedVideoStallsLimitSegmentDurationsAndTheirErrors(t *testing.T) {
+	for _, period := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second} {
+		for delay := 800 * time.Millisecond; delay < period; delay += 100 * time.Millisecond {
+			segments := cutStalledVideo(t, period, delay)
+			for index, actual := range segments {
+				// The input's end can leave a short last segment.
+				isTooShort := index < len(segments)-1 && actual.duration < max(time.Second, actual.videoDuration/2)
+				if isTooShort || actual.duration > actual.videoDuration*5/4+alignmentTolerance || actual.videoDuration > 2*period+2*time.Second {
+					t.Errorf("delay of %v in each %v: segment %d of %v is too long, or has a wrong duration", delay, period, index, segments)
+				}
+			}
+		}
+	}
+}
+
+// The parts have passed the keyframes at 4 and 6 s, but not that at 8 s, which arrives with the second.
+func TestSecondVideoStallEndsItsSegmentAtAKeyframeThatIsInTime(t *testing.T) {
+	segments := cutStalledVideo(t, 3*time.Second, 2500*time.Millisecond)
+	for _, actual := range segments {
+		if (actual.duration - actual.videoDuration).Abs() > alignmentTolerance {
+			t.Fatalf("segments = %v, expected the durations of their pictures", segments)
+		}
+	}
+}
+
+// Parts that audio has ended cannot be corrected, and no keyframe arrives in time.
+func TestRepeatedStallsKeepExactDurations(t *testing.T) {
+	segments := cutStalledVideo(t, 2*time.Second, 1500*time.Millisecond)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		for _, actual := range segments {
+			if (actual.duration - actual.videoDuration).Abs() > alignmentTolerance {
+				t.Errorf("segment = %v, expected the duration of its pictures", actual)
+			}
+		}
+	})
 }
 
 // Chromium cannot decode an H.264 recovery point twice in a row.

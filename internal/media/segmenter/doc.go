@@ -17,7 +17,8 @@
 //   - A segment ends at a keyframe that all current video tracks have. If there is none for unalignedFactor targets, it ends at
 //     one of the first track, and the other renditions' segments start without a keyframe.
 //   - A keyframe that arrives after audio has ended a later part ends no segment, so the durations stay those of the media.
-//     That holds for one delay in each segment, which bounds its duration.
+//     In a segment's later delays, such a keyframe ends it if that adds at most a quarter to its duration.
+//     The next segment lists that much less, but at least half a target.
 //   - A track that lags or stops delays the others once, by at most maxHoldDuration.
 //   - A rendition that must end a segment early, as at a change of its format, starts the next index early. The others are not cut.
 //

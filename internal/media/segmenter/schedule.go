@@ -14,12 +14,16 @@ const (
 	unalignedFactor = 3
 	// maxBoundaryCount covers the longest lag that the cluster accepts.
 	maxBoundaryCount = 32
+	// durationErrorDivisor limits what a delayed keyframe adds to the listed duration of a segment, to a fraction of its media.
+	durationErrorDivisor = 4
 )
 
 // boundary is the start of a segment in all renditions.
 type boundary struct {
 	pts   time.Duration
 	index uint64
+	// overshoot is how far the parts had passed the keyframe. It counts in the duration of the previous segment, and not of this one.
+	overshoot time.Duration
 }
 
 // schedule has the recent cuts of a Group.
@@ -39,7 +43,7 @@ func (s *schedule) startSchedule(pts time.Duration, options Options) {
 }
 
 func (s *schedule) addBoundary(added boundary, target time.Duration) {
-	s.boundaries, s.dueAt = append(s.boundaries[max(len(s.boundaries)+1-maxBoundaryCount, 0):], added), added.pts+getDueDuration(target)
+	s.boundaries, s.dueAt = append(s.boundaries[max(len(s.boundaries)+1-maxBoundaryCount, 0):], added), added.pts+max(getDueDuration(target), added.overshoot+target/2)
 	s.delayEnd = s.delayStart
 }
 
@@ -64,12 +68,13 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 	if !frame.IsKeyframe || frame.PTS < g.schedule.dueAt || frame.PTS <= last.pts+alignmentTolerance {
 		return true
 	}
+	var overshoot time.Duration
 	if getKind(frame) == kindAudio {
 		if g.renditions[0].track.IsVideo && frame.DTS-g.clock.newestVideo <= maxTrackSilence {
 			isUndecided := func(other *rendition) bool { return other.track.IsVideo && len(other.main.frames) > 0 }
 			return mustDecide || r.track.IsVideo || !slices.ContainsFunc(g.renditions, isUndecided)
 		}
-	} else if g.skipDelayedKeyframe(frame.DTS) {
+	} else if overshoot = g.measureOvershoot(frame.DTS); overshoot > 0 && g.skipDelayedKeyframe(frame.DTS, overshoot, frame.PTS-last.pts) {
 		return true
 	} else if isCut, isDecided := g.compareKeyframes(r, frame.PTS, frame.PTS-last.pts); !isDecided || !isCut {
 		return isDecided || mustDecide
@@ -81,29 +86,30 @@ func (g *Group) decideCut(r *rendition, frame elementary.Frame, mustDecide bool)
 			lowestNext = min(lowestNext, other.nextIndex)
 		}
 	}
-	g.schedule.addBoundary(boundary{frame.PTS, max(last.index+1, lowestNext, max(highestNext, 1)-1)}, g.options.SegmentDuration)
+	g.schedule.addBoundary(boundary{frame.PTS, max(last.index+1, lowestNext, max(highestNext, 1)-1), overshoot}, g.options.SegmentDuration)
 	return true
 }
 
-// skipDelayedKeyframe reports whether audio has ended a part of a video rendition after dts, and after that rendition's latest
-// picture. The duration of that part cannot be corrected, so the keyframe at dts ends no segment. Only the keyframes of one delay
-// are skipped, because video that is delayed before each keyframe would otherwise end none.
-// After a loss of video, the next keyframe starts a period in any case.
-func (g *Group) skipDelayedKeyframe(dts time.Duration) bool {
-	partsEnd := dts
+// measureOvershoot returns how far after dts audio has ended a part of a video rendition, if that is after the rendition's latest
+// picture, and otherwise 0. After a loss of video, the next keyframe starts a period in any case.
+func (g *Group) measureOvershoot(dts time.Duration) (overshoot time.Duration) {
 	for _, r := range g.renditions {
-		if p := r.period; p != nil && p.main == kindVideo && !p.hasLoss[kindVideo] && p.partStart > p.clocks[kindVideo].dts {
-			partsEnd = max(partsEnd, p.partStart)
+		if p := r.period; p != nil && p.main == kindVideo && !p.hasLoss[kindVideo] && p.partStart > max(dts+alignmentTolerance, p.clocks[kindVideo].dts) {
+			overshoot = max(overshoot, p.partStart-dts)
 		}
 	}
-	if partsEnd <= dts+alignmentTolerance {
-		return false
-	}
+	return overshoot
+}
+
+// skipDelayedKeyframe reports whether the keyframe at dts, which the parts have passed by overshoot, ends no segment of the duration elapsed.
+// The durations of those parts cannot be corrected, so the keyframes of the segment's first delay are skipped. A later one is skipped
+// only for a large error, because video that is delayed before each keyframe would otherwise end no segment.
+func (g *Group) skipDelayedKeyframe(dts, overshoot, elapsed time.Duration) bool {
 	s := &g.schedule
 	if s.delayEnd == s.delayStart || dts <= s.delayStart+alignmentTolerance {
-		s.delayStart, s.delayEnd = dts, partsEnd
+		s.delayStart, s.delayEnd = dts, dts+overshoot
 	}
-	return s.delayEnd > dts+alignmentTolerance
+	return s.delayEnd > dts+alignmentTolerance || overshoot > elapsed/durationErrorDivisor
 }
 
 // compareKeyframes decides whether the keyframe of r at pts ends a segment of the duration elapsed. It ignores the tracks that lag.
