@@ -50,6 +50,33 @@ First files that reach different servers would look like that.
 
 **Cost.** One more file name for each such variant in the run's record. **Test:** `TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant`.
 
+## Servers read one name differently
+
+A fourth independent, model-run test found regressions of that rule. Each server chose the reading nearest to its own newest file. A server without one read `720p3015` as file 3015, where the first counted 315, and the higher index made all later files late.
+The variants `600` and `6000` got each other's files, and fMP4 variants such as `720p30` or `1080` never got their `init_%v.mp4`.
+
+A reading is now a function of the name and the run's record (`startnumber.go`). The run uses the longest prefix that no name has excluded. A name that excludes one raises `MinDigitCount` in the record, and a server that has missed 20 files reads the record first.
+With the default start number, the longest prefix is the true one, so no server depends on that write. A section's name is also compared with the first file's name without its `0`.
+`720p30` is now the rendition's name instead of `720p`, so that the window shows the prefix after a loss of the record.
+
+| Real ffmpeg 9 | Before | 88f718d6 undone | Now |
+|---|---|---|---|
+| Whole among 130 namings of 15 files, with three changes of server | 125 | 100 | 125 |
+| Refused of 240 files of `720p30` and `480p30`, in three schedules of servers | 40, 190, 152 | 0, 1, 1, each with false discontinuities | 0, 0, 0 |
+| Refused of 48 without `vod`, if their first playlists are lost (03ac1ae5: 1) | Not measured | 38 to 42 | 0 |
+| Refused of 28 files of `600` and `6000` | 27 | Needs its own fix | 0 |
+
+The figures of "Before" in rows 2 and 4 are the test's. Undoing the rule was built first, and rejected for rows 1 and 3.
+
+**Cost.** Only where the first files share two or more final digits: one read of etcd at a change of server, and a write in the background for each excluded reading.
+
+**Limits.** If etcd is down, a server that returns after 80 or more files can still use an excluded reading. That needs a start number of two or more digits, and was not run.
+By reading, equal final digits of another form, as in `hi30` and `lo30`, lose files at a server that has only the window, as `-start_number` does.
+`720p` beside `720p60` still needs the server's newest index, and lost 2 of 30 files with the changes of server, as before. `TestExtendedVariantNameIsMatched` is the expected failure.
+
+**Tests.** `TestServersReadTheNamesOfVariantsAlike`, `TestVariantNamesThatDifferInFinalZerosAreSeparated`, `TestLaterFirstFileDoesNotChangeTheStartDigits`.
+`TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant` now passes only the record from file to file, for 1,200 files.
+
 ## What remains
 
 Both cases need `vod`, whose playlists arrive only at the end. The options are judged by reasoning, and none was built.

@@ -69,6 +69,8 @@ type EncoderRendition struct {
 	InitSection string `json:"section,omitempty"`
 	// FirstStem is the name of the first file without its extension, if that file and no playlist has shown the variant.
 	FirstStem string `json:"first_stem,omitempty"`
+	// MinDigitCount is how many final digits of FirstStem later file names have shown to be ffmpeg's start number. It only rises.
+	MinDigitCount int `json:"min_digit_count,omitempty"`
 	// EndIndex follows the last file once the final playlist has been applied, and is otherwise 0.
 	EndIndex uint64 `json:"end_index,omitempty"`
 }

@@ -128,6 +128,22 @@ func TestVariantsWithoutPlaylistsKeepAllFiles(t *testing.T) {
 	}
 }
 
+// Server 0 misses all names that show the start number, and returns for those that have two readings.
+func TestServersReadTheNamesOfVariantsAlike(t *testing.T) {
+	bodies := generateBodies(104)
+	for _, naming := range []vodNaming{{[2]string{"hi30", "lo30"}, 0}, {[2]string{"hi", "lo"}, 10}} {
+		err := uploadTwoVariants(t, naming, bodies, func(_ *hlsCluster, index int) int {
+			if index >= 10 && index < 100 {
+				return 1
+			}
+			return 0
+		})
+		if err != nil {
+			t.Errorf("%+v: %v", naming, err)
+		}
+	}
+}
+
 func TestOnlyAWrappedFinalNumberIsRefusedForStrftime(t *testing.T) {
 	bodies := generateBodies(2)
 	for fileName, expectedCount := range map[string]int{"2027-01-31_10-06-01.ts": 1, "2027-01-31_10-04-01.ts": 0} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,6 +35,8 @@ type variantOffers struct {
 	recoveredInitSections map[string][]byte
 	// endIndexes has the EndIndex of each rendition whose playlist has ended at this server. Each read of etcd replaces run.record.
 	endIndexes map[string]uint64
+	// minDigitCount is the MinDigitCount that the names at this server have shown.
+	minDigitCount int
 }
 
 func newVariantOffers() variantOffers {
@@ -47,6 +50,9 @@ func newVariantOffers() variantOffers {
 func mergeVariant(variants []metadata.EncoderRendition, variant metadata.EncoderRendition) []metadata.EncoderRendition {
 	variant.Name = chooseRenditionName(variants, variant)
 	if index := findRendition(variants, variant.Name); index < 0 && len(variants) < segment.MaxRenditionCount {
+		if startDigits := findStartDigits(variants); startDigits != "" && !strings.HasSuffix(startDigits, strings.TrimPrefix(variant.FirstStem, variant.FilePrefix)) {
+			variant.FirstStem = "" // It is a later file of the run.
+		}
 		return append(variants, variant)
 	} else if index >= 0 && variants[index].BitrateBps == 0 {
 		variants[index].Rendition = variant.Rendition

@@ -135,12 +135,19 @@ func (r *run) waitForWriteRate(ctx context.Context, byteCount int) error {
 func (r *run) renewRecord(ctx context.Context) {
 	record := r.getRecord()
 	predatesRestore := record.Revision == 0 && !record.StoredAt.IsZero() // See forgetRevisions.
-	if (predatesRestore || record.NeedsRenewal()) && r.variants.turn.TryAcquire(1) {
+	if predatesRestore || record.NeedsRenewal() {
+		r.updateInBackground(ctx, func(*metadata.EncoderRecord) error { return nil })
+	}
+}
+
+// updateInBackground starts updateRecord, unless another change has the turn. It ignores a failure.
+func (r *run) updateInBackground(ctx context.Context, change func(*metadata.EncoderRecord) error) {
+	if r.variants.turn.TryAcquire(1) {
 		go func() {
 			defer r.variants.turn.Release(1)
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requiredRecordTimeout)
 			defer cancel()
-			_ = r.updateRecord(ctx, func(*metadata.EncoderRecord) error { return nil })
+			_ = r.updateRecord(ctx, change)
 		}()
 	}
 }

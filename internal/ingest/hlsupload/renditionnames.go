@@ -48,6 +48,10 @@ func chooseRenditionName(known []metadata.EncoderRendition, variant metadata.Enc
 		})
 	}
 	if matches := slices.DeleteFunc(slices.Clone(known), func(other metadata.EncoderRendition) bool { return !isSame(other) }); len(matches) > 0 {
+		// The variants 600 and 6000 have the FilePrefix 6 and 60, but different first files.
+		if index := slices.IndexFunc(matches, func(other metadata.EncoderRendition) bool { return other.FirstStem == variant.FilePrefix+"0" }); index >= 0 {
+			return matches[index].Name
+		}
 		return selectClosestVariant(variant.FilePrefix, matches...).Name
 	} else if isRecovered(variant) {
 		return variant.Name
@@ -150,21 +154,20 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	if !r.record.HasRenditions() {
 		return matched, 0, false
 	}
-	known, newest := r.record.Renditions, int64(-1)
-	var variants []metadata.EncoderRendition
-	for _, variant := range known {
-		for _, variant.FilePrefix = range listFilePrefixes(known, variant) {
-			variants = append(variants, variant)
-		}
-	}
+	known, stem, newest := r.record.Renditions, getStem(name), int64(-1)
+	variants, _ := r.selectReadings(stem)
 	// A recovered record has no prefixes. The playlist of a rendition shows that, or else its name does.
 	var listed []metadata.EncoderRendition
 	for _, entries := range r.listings.byPlaylist {
 		last := entries[len(entries)-1]
 		listed, newest = append(listed, last.describeVariant(known)), max(newest, int64(last.getIndex(known)))
 	}
-	variants = append(variants, listed...)
-	if stem := getStem(name); slices.ContainsFunc(known, isRecovered) {
+	for _, variant := range slices.Concat(known, listed) {
+		if position := findRendition(known, variant.Name); position < 0 || known[position].FirstStem == "" {
+			variants = append(variants, variant)
+		}
+	}
+	if slices.ContainsFunc(known, isRecovered) {
 		for length := len(strings.TrimRight(stem, decimalDigits)); length < len(stem); length++ {
 			if variant, found := findRecoveredRendition(known, stem[:length]); found && findRendition(listed, variant.Name) < 0 {
 				variant.FilePrefix = stem[:length]
@@ -179,12 +182,12 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	}
 	measureDistance := func(index uint64) int64 { return max(int64(index)-newest, newest-int64(index)) }
 	for _, variant := range variants {
-		number, hasPrefix := parseNumberAfter(getStem(name), variant.FilePrefix)
+		number, hasPrefix := parseNumberAfter(stem, variant.FilePrefix)
 		if !hasPrefix {
 			continue
 		}
-		switch candidate, isValid := computeIndex(known, variant, number); {
-		case !isValid, found && variant.Name == matched.Name && (newest < 0 || candidate == index):
+		switch candidate, _ := computeIndex(known, variant, number); {
+		case found && variant.Name == matched.Name:
 		case found && candidate == index:
 			matched = selectClosestVariant(name, matched, variant)
 		case found && newest < 0:

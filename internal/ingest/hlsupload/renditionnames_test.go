@@ -13,6 +13,7 @@ import (
 func TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant(t *testing.T) {
 	for _, prefixes := range [][2]string{
 		{"0", "1"}, {"out_0", "out_1"}, {"cam01", "cam11"}, {"720", "360"}, {"cam1", "cam10"}, {"cam10", "cam1"}, {"high", "low"},
+		{"720p30", "480p30"}, {"720p", "480p"}, {"hi30", "lo30"},
 		{"2000x1010_", "2048x1024_"}, {"2048_1024_", "2000_1010_"}, {"20000101_", "20001201_"}, {"1500000000_", "1000000000_"},
 		{"v0-TIME-", "v1-TIME-"}, {"2048_1024-at-TIME-", "2000_1010-at-TIME-"},
 	} {
@@ -22,6 +23,36 @@ func TestNamesWithoutPlaylistsGiveConsecutiveIndexesOfTheirVariant(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestVariantNamesThatDifferInFinalZerosAreSeparated(t *testing.T) {
+	for _, prefixes := range [][2]string{{"600", "6000"}, {"6000", "600"}, {"3000", "300"}} {
+		if err := matchRunNames(prefixes, 0); err != nil {
+			t.Errorf("prefixes %q: %v", prefixes, err)
+		}
+	}
+}
+
+func TestLaterFirstFileDoesNotChangeTheStartDigits(t *testing.T) {
+	known := describeFirstFiles([]string{"high0.ts", "low0.ts"}, 0)
+	for _, variant := range describeFirstFiles([]string{"high20.ts", "mid20.ts"}, 0) {
+		known = mergeVariant(known, variant)
+	}
+	r := &run{}
+	r.record.Renditions = known
+	if actual, index, _ := r.matchFileName("mid200.ts"); actual.Name != "mid" || index != 200 {
+		t.Errorf("mid200.ts is file %d of %q, expected file 200 of mid", index, actual.Name)
+	}
+}
+
+// Only the run's newest index, which a new server lacks, tells file 0 of 720p60 from file 600 of 720p.
+func TestExtendedVariantNameIsMatched(t *testing.T) {
+	err := matchRunNames([2]string{"720p", "720p60"}, 0)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // timePattern takes the start of the time for the name's time of day.
@@ -36,12 +67,12 @@ func TestDateLikeNameBeforeATimeIsMatched(t *testing.T) {
 
 // matchRunNames checks the rendition and the index of each file, and of the last entries of the final playlists.
 func matchRunNames(prefixes [2]string, startNumber int) error {
-	const fileCount = 120
+	const fileCount = 1200
 	formatName := func(variant, offset int) string {
 		createdAt := time.Date(2027, time.January, 31, 23, 59, 2*offset, 0, time.UTC).Format("20060102150405")
 		return fmt.Sprintf("%s%d.ts", strings.ReplaceAll(prefixes[variant], "TIME", createdAt), startNumber+offset)
 	}
-	r := &run{lastSaved: make(map[string]*file)}
+	r := &run{}
 	known := describeFirstFiles([]string{formatName(0, 0), formatName(1, 0)}, 0)
 	if r.record.Renditions = known; len(known) != 2 {
 		return fmt.Errorf("variants = %+v, expected two", known)
@@ -50,10 +81,12 @@ func matchRunNames(prefixes [2]string, startNumber int) error {
 	for offset := range fileCount {
 		for variant, expected := range known {
 			name, expectedIndex := formatName(variant, offset), firstIndex+uint64(offset)
-			if actual, index, _ := r.matchFileName(name); actual != expected || index != expectedIndex {
+			// Only the record passes from file to file, as if each reached a new server.
+			_, digitCount := r.selectReadings(getStem(name))
+			known[variant].MinDigitCount = max(known[variant].MinDigitCount, digitCount)
+			if actual, index, _ := r.matchFileName(name); actual.Name != expected.Name || index != expectedIndex {
 				return fmt.Errorf("%s is file %d of %q, expected file %d of %q", name, index, actual.Name, expectedIndex, expected.Name)
 			}
-			r.lastSaved[expected.Name] = &file{fileName: fileName{index: expectedIndex}, rendition: expected.Name}
 			if offset < fileCount-1 {
 				continue
 			}

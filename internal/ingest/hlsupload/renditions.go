@@ -33,10 +33,11 @@ func (r *run) assignRendition(ctx context.Context, f *file, own *ticket) error {
 			return err
 		}
 	}
-	record := r.getRecord()
-	if f.rendition != "" || !record.HasRenditions() {
+	if f.rendition != "" || !r.getRecord().HasRenditions() {
 		return nil
 	}
+	r.updateReading(ctx, f)
+	record := r.getRecord()
 	variant, index, found := f.listing.describeVariant(record.Renditions), f.listing.getIndex(record.Renditions), f.listing.playlist != ""
 	if !found {
 		if r.readState(func() { variant, index, found = r.matchFileName(f.name) }); !found {

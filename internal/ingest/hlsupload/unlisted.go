@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,9 +56,15 @@ func findSharedDigits(stems []string) (shared string, isWhole bool) {
 	return shared, isWhole
 }
 
+// frameRatePattern matches file 0 of a variant such as 720p30. Its rendition's name must show that prefix after a loss of the record.
+var frameRatePattern = regexp.MustCompile(`\dp[2-9]\d0$`)
+
 // findSharedNumber returns the index of the files with stems, or "". Digits before it count as part of the variants' names.
 func findSharedNumber(stems []string) string {
 	shared, isWhole := findSharedDigits(stems)
+	if frameRatePattern.MatchString(stems[0]) && isWhole {
+		return "0"
+	}
 	isTime := len(shared) >= len(strconv.Itoa(minTimestampIndex)) // -hls_start_number_source
 	if !isWhole && !isTime && strings.HasSuffix(shared, "0") {    // The default start number, as in cam110 and cam210.
 		return shared[len(strings.TrimRight(shared, "0")):]
@@ -76,37 +83,6 @@ func (g *firstFiles) describeVariants() (variants []metadata.EncoderRendition) {
 	return variants
 }
 
-// listFilePrefixes returns the FilePrefix of variant, and then each text that can precede ffmpeg's number in its first file.
-// out_010 and out_110 are either file 0 of out_01 and out_11, or file 10 of out_0 and out_1. Only later names show which.
-func listFilePrefixes(known []metadata.EncoderRendition, variant metadata.EncoderRendition) []string {
-	prefixes, stems := []string{variant.FilePrefix}, []string{variant.FirstStem}
-	for _, other := range known {
-		if other.FirstStem != "" {
-			stems = append(stems, other.FirstStem)
-		}
-	}
-	shared, _ := findSharedDigits(stems)
-	for digitCount := len(shared); digitCount > 0; digitCount-- {
-		prefixes = append(prefixes, variant.FirstStem[:len(variant.FirstStem)-digitCount])
-	}
-	return prefixes
-}
-
-// computeIndex returns the index of the file whose name has number after the FilePrefix of variant. With each prefix of
-// listFilePrefixes, the indexes count from that of the first file. isValid is false for a number below that file's.
-func computeIndex(known []metadata.EncoderRendition, variant metadata.EncoderRendition, number uint64) (index uint64, isValid bool) {
-	position := findRendition(known, variant.Name)
-	if position < 0 || known[position].FilePrefix == variant.FilePrefix {
-		return number, true
-	}
-	firstIndex, hasIndex := parseNumberAfter(known[position].FirstStem, known[position].FilePrefix)
-	firstNumber, hasNumber := parseNumberAfter(known[position].FirstStem, variant.FilePrefix)
-	if !hasIndex || !hasNumber || number < firstNumber {
-		return number, !hasIndex || !hasNumber
-	}
-	return firstIndex + number - firstNumber, true
-}
-
 // declareFirstFile takes an unlisted file that is about to be saved as the only variant.
 func (r *run) declareFirstFile(f *file, initSection []byte) {
 	var isFirst bool
@@ -123,13 +99,20 @@ func assignInitSections(variants []metadata.EncoderRendition, sectionNames []str
 		name = strings.TrimRight(name, "_-.")
 		return name[strings.LastIndexAny(name, "_-./")+1:]
 	}
-	for _, isSectionOf := range []func(section, prefix string) bool{
-		func(section, prefix string) bool { return path.Dir(section) == path.Dir(prefix) },
-		func(section, prefix string) bool { return getLastWord(getStem(section)) == getLastWord(prefix) },
+	for _, isSectionOf := range []func(section string, variant metadata.EncoderRendition) bool{
+		func(section string, variant metadata.EncoderRendition) bool {
+			return path.Dir(section) == path.Dir(variant.FilePrefix)
+		},
+		func(section string, variant metadata.EncoderRendition) bool { // FilePrefix lacks the final zeros of a name such as 1080.
+			return getLastWord(getStem(section)) == getLastWord(strings.TrimSuffix(variant.FirstStem, "0"))
+		},
+		func(section string, variant metadata.EncoderRendition) bool {
+			return getLastWord(getStem(section)) == getLastWord(variant.FilePrefix)
+		},
 	} {
 		assigned := make(map[string]bool)
 		for index, variant := range variants {
-			matches := slices.DeleteFunc(slices.Clone(sectionNames), func(section string) bool { return !isSectionOf(section, variant.FilePrefix) })
+			matches := slices.DeleteFunc(slices.Clone(sectionNames), func(section string) bool { return !isSectionOf(section, variant) })
 			if len(matches) == 1 {
 				variants[index].InitSection, assigned[matches[0]] = matches[0], true
 			}

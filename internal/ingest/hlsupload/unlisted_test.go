@@ -40,6 +40,8 @@ func TestFirstFilesShowTheirVariants(t *testing.T) {
 		{"7200.ts 3600.ts", 0, "72=72 36=36"},
 		{"cam010.ts cam110.ts", 0, "cam01=cam01 cam11=cam11"},
 		{"cam11800000000.ts cam21800000000.ts", 0, "cam1=cam1 cam2=cam2"},
+		{"720p300.ts 480p300.ts", 0, "720p30=720p30 480p30=480p30"},
+		{"720p10.ts 480p10.ts", 0, "720p=720p 480p=480p"},
 		{"0.ts 10.ts", 0, "="},
 		{"v05.ts v15.ts", 0, "v0=v0 v1=v1"},
 		{"high/index0.ts low/index0.ts", 0, "high=high/index low=low/index"},
@@ -63,6 +65,8 @@ func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
 		{"high0.m4s low0.m4s", "init_low.mp4 init_high.mp4", "init_high.mp4 init_low.mp4"},
 		{"high/0.m4s low/0.m4s", "low/init_0.mp4 high/init_1.mp4", "high/init_1.mp4 low/init_0.mp4"},
 		{"v00.m4s v10.m4s", "init_v1.mp4 init_v0.mp4", "init_v0.mp4 init_v1.mp4"},
+		{"720p300.m4s 480p300.m4s", "init_480p30.mp4 init_720p30.mp4", "init_720p30.mp4 init_480p30.mp4"},
+		{"10800.m4s 7200.m4s", "init_720.mp4 init_1080.mp4", "init_1080.mp4 init_720.mp4"},
 		{"q10.m4s q00.m4s", "init_0.mp4 init_1.mp4", ""}, // name:q1 before name:q0 has the file names of q%v.m3u8.
 		{"10.m4s 00.m4s", "init_0.mp4 init_1.mp4", "init_1.mp4 init_0.mp4"},
 		{"cam10.m4s cam20.m4s", "init_0.mp4 init_1.mp4", ""},
