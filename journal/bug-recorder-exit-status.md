@@ -35,6 +35,8 @@ That broadcast's first segment has `previous_number` 0, which an archive without
 That change alone would fail a clip that waits over 285 s for such a broadcast, so a clip now also counts the time for which it has seen an empty window.
 
 **Cost.** A clip that is requested over 285 s after its start, and begins before such a segment, exits with 1 even if nothing was broadcast.
-**What remains, by reading.** A clip that is requested sooner cannot see a broadcast that a takedown has removed before its expiry.
+**What remains.** A clip that is requested sooner cannot see a broadcast that a takedown has removed before its expiry. No fix was tried.
+On real processes, a clip of two broadcasts with a takedown between them stored three of six segments and exited with 0. Without the takedown it stored all six.
+`TestClipThatLacksATakenDownBroadcastFails` is the expected failure.
 
 Tests: `TestFirstSegmentWithoutAPredecessorProvesNoCompleteness` and `TestClipThatWaitsForItsFirstBroadcastIsComplete`.
