@@ -2,11 +2,12 @@ package streamlog
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"strconv"
 	"testing"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestLaggingRenditionWithLongSegmentsLosesNothing(t *testing.T) {
@@ -30,10 +31,35 @@ func TestLaggingRenditionWithLongSegmentsLosesNothing(t *testing.T) {
 				refusedIndexes = append(refusedIndexes, upload.index)
 			}
 		}
-		knownissue.ExpectFailure(t, func(t testing.TB) {
-			if len(refusedIndexes) > 0 {
-				t.Errorf("indexes %v got 409, expected 201 at a lag below 20 s", refusedIndexes)
-			}
-		})
+		if len(refusedIndexes) > 0 {
+			t.Errorf("indexes %v got 409, expected 201 at a lag below 20 s", refusedIndexes)
+		}
 	})
+}
+
+func TestSilentRenditionGetsAGapAtTheFirstSaveAfterSixSeconds(t *testing.T) {
+	for seconds, saveCount := range map[int]int{2: 3, 3: 2, 4: 2, 6: 1, 8: 1, 10: 1} {
+		t.Run(strconv.Itoa(seconds), func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				server, startedAt := startCluster(t, 2, 3).servers[0], time.Now()
+				uploadSegment := func(rendition string, index int, lag time.Duration) *httptest.ResponseRecorder {
+					time.Sleep(time.Until(startedAt.Add(time.Duration(index*seconds)*time.Second + lag)))
+					request := newRenditionUpload(rendition, index)
+					request.Header.Set(api.HeaderDuration, strconv.Itoa(seconds))
+					return server.serveRequest(request)
+				}
+				// low saves only index 0, with a lag of 1.5 s. high closes index 1, and then saves saveCount more.
+				for index := range 2 + saveCount {
+					if response := uploadSegment("high", index, time.Duration(index)*10*time.Millisecond); response.Code != http.StatusCreated {
+						t.Fatalf("status of index %d = %d, expected 201", index, response.Code)
+					}
+					if index == 0 {
+						uploadSegment("low", 0, 1500*time.Millisecond)
+					}
+				}
+				time.Sleep(time.Second)
+				expectProblem(t, uploadSegment("low", 1, 0), http.StatusConflict, api.ProblemIndexPassed)
+			})
+		})
+	}
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A rendition gets a gap once the others have saved for silentRenditionTimeout after one of them closed the number,
-	// and it has saved nothing in that time. One that still saves gets laggingRenditionTimeout.
+	// and it has saved nothing in that time, or longer with long segments. One that still saves gets laggingRenditionTimeout.
 	silentRenditionTimeout  = publisherFailoverTime
 	laggingRenditionTimeout = maxBurst + 5*time.Second
 	// maxPendingCount bounds the size of an entry's header. A further number begins after the oldest is closed.
@@ -86,7 +86,12 @@ func (s *stream) isRenditionOverdue(multiplex metadata.Multiplex, renditionIndex
 		return times.latestAt.Sub(since)
 	}
 	tail, lag := multiplex.Tails[renditionIndex], measureTimeSince(next.ClosePosition)
-	isUnresponsive := tail.GetBodySize() == 0 || measureTimeSince(tail.GetPosition()) >= silentRenditionTimeout
+	saveTimeout := silentRenditionTimeout
+	if !multiplex.HasOpenSegment(renditionIndex) {
+		// The next save may be a whole segment. A longer one may be as late as one of DefaultDuration.
+		saveTimeout += max(next.Duration-DefaultDuration, 0)
+	}
+	isUnresponsive := tail.GetBodySize() == 0 || measureTimeSince(tail.GetPosition()) >= saveTimeout
 	return lag >= laggingRenditionTimeout || (lag >= silentRenditionTimeout && isUnresponsive)
 }
 
