@@ -397,7 +397,6 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
 - [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once
-- [bug-regressions-at-becdeae6](bug-regressions-at-becdeae6.md): Regressions at becdeae6 (open)
 - [bug-rejected-encoders-leak-connections](bug-rejected-encoders-leak-connections.md): Each rejected encoder leaked a connection to a directory node
 - [bug-release-budget-refuses-on-idle-network](bug-release-budget-refuses-on-idle-network.md): The budget of redirects refused viewers on an idle network
 - [bug-removal-of-moved-server](bug-removal-of-moved-server.md): `bitlark remove` accepted a running server that had moved since the backup
