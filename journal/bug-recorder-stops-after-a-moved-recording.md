@@ -7,7 +7,7 @@
 **Cause.** An idle recorder [reads its archive again](bug-recorder-omits-segments.md) every 15 s, and that read failed for good if the newest playlist was absent. A restart failed for the same reason.
 
 **Fix.** A recording whose playlist the store reports as absent is closed, and the next one begins after its last known entry. The index has that entry in a `#BITLARK-END:` comment before each recording,
-and is written again when a broadcast has ended. A running recorder also remembers its latest commit. Any other failed read still fails, and a malformed playlist still advises a deletion. A removed clip is recorded again.
+and is written again when a broadcast has ended or the recorder stops. A running recorder also remembers its latest commit. Any other failed read still fails, and a malformed playlist still advises a deletion. A removed clip is recorded again.
 
 | Option | Why not |
 |---|---|
@@ -18,7 +18,11 @@ and is written again when a broadcast has ended. A running recorder also remembe
 
 **Result.** On real processes, 5 of 5 segments in a new recording without a gap, in one run with and one without a restart.
 
-**Costs.** One write of the index for each broadcast. If the recorder stops during a broadcast and the recording is removed before its restart, the index has an older entry.
+**The first fix was incomplete.** It wrote the index only for an offline stream. A second independent, model-run test stopped a recorder during a broadcast, moved its recording of 1-167, and restarted it.
+The new recording had 10-171 and `#BITLARK-GAP:2-9`, and the exit status was 1. The last poll now writes the index too: 168-171, no gap and exit status 0, in one run each.
+`TestRemovalAfterAStopDuringABroadcastCausesNoDuplicateOrGap` shows both.
+
+**Costs.** One write of the index for each broadcast and each stop. If the recorder crashes during a broadcast, or its last poll fails, and the recording is removed before its restart, the index has an older entry.
 The segments after that are then stored again, or marked as a gap. An index of 03ac1ae5 has no such entry, so an archive whose only recording is absent at the first start counts as new.
 
 **Tests.** `TestRecorderContinuesAfterTheRemovalOfItsNewestRecording`, `TestRemovalDuringABroadcastOmitsNoLaterSegment`, `TestGapAfterARemovedRecordingIsReported`, `TestRemovedClipIsRecordedAgain`.

@@ -46,7 +46,7 @@ func (r *Recorder) copySegments(ctx context.Context, listing client.WindowListin
 	}
 	r.knownEnd = r.index.getEnd()
 	r.updateGaps(listing)
-	if r.clip == nil && !listing.IsLive && getNumber(r.knownEnd.entry) > getNumber(r.index.storedEnd) {
+	if r.clip == nil && (!listing.IsLive || r.isStopping) && getNumber(r.knownEnd.entry) > getNumber(r.index.storedEnd) {
 		r.index.isModified = true
 	}
 	if storeErr = r.index.commitChanges(ctx); listing.IsComplete && len(listing.Segments) > 0 && r.clip == nil {

@@ -47,6 +47,8 @@ type Recorder struct {
 	readAt time.Time
 	// knownEnd is that of the latest commit.
 	knownEnd recordingEnd
+	// isStopping is true in the last poll of RecordStream.
+	isStopping bool
 	// clip is nil in RecordStream.
 	clip *clipRange
 	// firstNumber is the lowest number that the archive needs, or 0 while that is unknown.
@@ -90,6 +92,7 @@ func (r *Recorder) RecordStream(ctx context.Context) error {
 		}
 		wasFailing = err != nil
 	}
+	r.isStopping = true
 	listing, err := r.pollWindow(workContext)
 	if err == nil && (!listing.IsComplete || !r.hasNewestSegment(listing)) {
 		err = errors.New("no complete listing of the window shows them")

@@ -72,3 +72,16 @@ func TestRemovedClipIsRecordedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestRemovalAfterAStopDuringABroadcastCausesNoDuplicateOrGap(t *testing.T) {
+	for _, lastStoredNumber := range []uint64{10, 170} { // The window has lost its first segments in the second case.
+		runWithFixture(t, fmt.Sprint(lastStoredNumber), func(f *fixture) {
+			f.scheduleBroadcast(0, 0, 1, 180, media.ContentTypeMPEGTS)
+			f.runRecorder(time.Duration(2*lastStoredNumber+1)*time.Second, "")
+			f.checkArchive(fmt.Sprintf("1-%d", lastStoredNumber))
+			f.removeRecording(1)
+			f.runRecorder(time.Hour, "")
+			f.checkArchive(fmt.Sprintf("%d-180", lastStoredNumber+1))
+		})
+	}
+}
