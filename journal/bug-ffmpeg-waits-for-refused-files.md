@@ -13,6 +13,16 @@
 A late file at another server is also still lost from 1.2 s. A shorter wait for its playlist would lose durations, and listing it as blocked would cost two writes at each change of servers. Neither was built.
 `TestFileAtAnotherServerIsSavedInTime` is the expected failure of both.
 
+## Expired files extended each other's deadlines
+
+**Found by** an independent, model-run test of the fix above. A proxy dropped the sections of a 16 s fMP4 run with two variants, and an MPEG-TS run followed at once, with no crash and a healthy etcd.
+That run's first save took 15, 15 and 58 s, and five times there was none in 80 s. 03ac1ae5 took 10 to 16 s.
+
+**Cause.** A file's own deadline canceled its read of the window, and `recordFailure` took that for an outage. That extended the deadlines of all other files, whose cancellations extended them again, up to `maxHoldTime`. The next run waited behind their tickets.
+
+**Fix.** `context.Canceled` is no sign of an outage. On real processes, the first save took 15 s in 15 of 16 runs, and 27 s in one. That delay remains, and needs no crash.
+An etcd outage of 22 s with a crash lost about as many files with the fix as without, in 3 runs each. `TestExpiredFileDoesNotExtendTheDeadlinesOfOtherFiles` measures about 25 s without the fix, and at most 15 s with it.
+
 ## A run waited 13 s after a forced failover
 
 **Found by** an independent, model-run test, as a lead. It repeats when both holders are killed.

@@ -38,9 +38,10 @@ func countStartSteps(record metadata.EncoderRecord) int {
 	return stepCount
 }
 
-// recordFailure takes the result of a call to etcd or to the stream's owner.
+// recordFailure takes the result of a call to etcd or to the stream's owner. context.Canceled is no sign of an outage:
+// withSaveDeadline causes it, so each expired file would extend the deadlines of the others.
 func (e *encoder) recordFailure(err error) {
-	if problem, isProblem := errors.AsType[*api.Problem](err); err != nil && (!isProblem || problem.Status == http.StatusServiceUnavailable) {
+	if problem, isProblem := errors.AsType[*api.Problem](err); err != nil && !errors.Is(err, context.Canceled) && (!isProblem || problem.Status == http.StatusServiceUnavailable) {
 		e.recordOutage()
 	}
 }

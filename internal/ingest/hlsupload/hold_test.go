@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/ingest"
+	"bitlark.example/bitlark/internal/metadata"
+	"bitlark.example/bitlark/internal/timing"
 )
 
 func TestFilesOutlastAnOutageInWhichTheirKeyIsUnverified(t *testing.T) {
@@ -75,6 +77,36 @@ func TestFileContinuesWithTheServiceThatFollowsARestore(t *testing.T) {
 		}
 		if former.putFile("index.m3u8", formatEndedPlaylist(0)); !restored.record.HasEnded {
 			t.Errorf("the restored record is %+v, expected the end of the run", restored.record)
+		}
+	})
+}
+
+// slowWindowIngest answers each read of the window after 3 s, unless its context ends first.
+type slowWindowIngest struct{ *fakeCluster }
+
+func (slowWindowIngest) ListRenditionUploads(ctx context.Context, _, _ string) ([]metadata.EntryHeader, error) {
+	timing.SleepFor(ctx, 3*time.Second)
+	return nil, ctx.Err()
+}
+
+func TestExpiredFileDoesNotExtendTheDeadlinesOfOtherFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		server := newTestServer(cluster)
+		server.options.Ingest = slowWindowIngest{cluster}
+		var requests sync.WaitGroup
+		for index := range 8 { // The run has no initialization section.
+			time.Sleep(2 * time.Second)
+			for variant := range 2 {
+				requests.Go(func() {
+					server.putFile(fmt.Sprintf("v%d/index%d.m4s", variant, index), formatBox("moof", "")+formatBox("mdat", "a"))
+				})
+			}
+		}
+		lastSentAt := time.Now()
+		requests.Wait()
+		if server.WaitForFiles(t.Context()); time.Since(lastSentAt) > saveTimeout {
+			t.Errorf("the attempts ended %v after the last file, expected at most saveTimeout = %v", time.Since(lastSentAt), saveTimeout)
 		}
 	})
 }
