@@ -55,7 +55,15 @@ Delegating a full link's starts within the region was not kept. Each start still
 
 **What remains.** An ffmpeg run waits at a server whose link refuses it, and loses its files, even if another server would admit it (`TestRunAtAFullLinkStartsAtAnotherServer`).
 That needs a cluster without room for the viewers that the run would displace. With two of three servers in that state, 11 of 20 runs through a directory node saved nothing. With four of five, 2 of 4 did.
-The first version started such runs, and so did the flag. A forwarder reserves the measured bitrate, so a run whose files grow can displace its viewers.
+The first version started such runs, and so did the flag.
+
+## Runs whose files grow dropped the forwarder's viewers
+
+A forwarder reserved the measured bitrate of a delegated run, whereas a local start reserves the declaration. An independent, model-run test of starts sent nine runs to a server of 50 Mbit/s without CPU time: 10 s of a still picture, then 4.9 Mbit/s.
+Five started, and disrupted 40 and 34 of its 88 viewers. Before delegation, none started.
+
+The forwarder now reserves the declaration, or `max-bitrate-mbps` without one, until a file is overdue. Three runs start, and no viewer is affected (`TestForwarderOfADelegatedRunReservesItsDeclaredBitrate`).
+The cost is that a small undeclared run reserves the maximum there. By reading, a run that pauses for over a segment duration is measured again afterwards, as is any upload whose start was not delegated.
 
 ## Tests
 

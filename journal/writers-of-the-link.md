@@ -37,7 +37,7 @@ The figures are measured on three servers of 50 Mbit/s, shaped to 54, with viewe
   A broadcast whose later segments are far larger can drop viewers, as can one that raises its declaration.
 - **A forwarder judges a sender by the owner's answers.** A second copy of the owner's rate limit would miss repeats and 409s, and could refuse a valid backlog. Uploads in flight do not count, because
   concurrent renditions on a small link would lose their priority. An idle link refuses nothing.
-- **Forwarded uploads reserve a bitrate, and not an average of their bytes.** With the average, which came first, a backlog would have reserved a multiple for 20 s.
+- **Forwarded uploads reserve a bitrate, and not an average of their bytes.** With the average, which came first, a backlog would have reserved a multiple for 20 s. A [delegated run](bug-first-files-split-between-servers.md) reserves its declaration.
   `TestFullServerRepairsInTimeAndKeepsItsViewers` failed once in 17 runs with it, on overloaded cores, and in none of 16 without this change. That failure was not traced. The table above was measured with the average.
 - **`/metrics` is not paced.** It would wait or fail exactly during an overload. A flood of scrapes can probably take a small link; that was not run.
 

@@ -75,6 +75,28 @@ func TestServerWithoutCPUTimeDelegatesAStart(t *testing.T) {
 	}
 }
 
+// The first files of a run can be far smaller than its later ones.
+func TestForwarderOfADelegatedRunReservesItsDeclaredBitrate(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3)
+		entry, upload := c.overloadServer(c.servers[0], nil), newFirstFile()
+		upload.Duration = 2 * time.Second
+		for ; upload.Index < 5; upload.Index++ {
+			if _, err := entry.UploadSegment(t.Context(), upload); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Second)
+			if actual, expected := entry.link.getForwardedBps(), entry.options.MaxBitrateBps; actual != expected {
+				t.Fatalf("forwardedBps = %d after file %d, expected %d", actual, upload.Index, expected)
+			}
+		}
+		time.Sleep(3 * time.Second)
+		if actual := entry.link.getForwardedBps(); actual != 0 {
+			t.Errorf("forwardedBps = %d after the last file, expected 0", actual)
+		}
+	})
+}
+
 // The publisher may stay, and a directory node sends no upload to an owner in another region.
 func TestServerWithAFullLinkDelegatesNoStart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {

@@ -107,6 +107,7 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 	if route.GetOwner() == "" && (request.End || request.Index > 0 || request.Part.GetIndex() > 0) {
 		route = s.locateRoute(ctx, request.Stream)
 	}
+	isDelegated := false
 	if route.GetOwner() == "" && !request.End {
 		delegate, endStart, err := s.admitStart(ctx, request, mayDelegate)
 		if err != nil {
@@ -115,6 +116,7 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 		defer endStart()
 		if route = s.routes.mergeRoute(request.Stream, route); route.GetOwner() == "" && delegate != "" {
 			route = &logpb.Route{Epoch: route.GetEpoch(), Owner: delegate} // It must not enter the route cache.
+			isDelegated = true
 		}
 	}
 	for ; ; record = s.getKnownRecord(request.Stream) {
@@ -127,6 +129,9 @@ func (s *Service) submitRequest(ctx context.Context, request *logpb.SubmitReques
 		case response.Problem != nil:
 			return nil, logpb.DecodeProblem(response.Problem)
 		case !response.Redirected:
+			if isDelegated && response.Created {
+				s.link.recordDelegatedStart(request, s.getDeclaredBitrate(request))
+			}
 			return response, nil
 		case newest.GetEpoch() == route.GetEpoch(): // The owner has not learned of its epoch yet.
 			timing.SleepFor(ctx, submitRetryDelay)

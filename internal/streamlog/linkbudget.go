@@ -40,6 +40,8 @@ type linkUsage struct {
 type forwardedRate struct {
 	bitrateBps int64
 	expiresAt  time.Time
+	// isDeclared is true if bitrateBps is the declaration for all renditions of a stream whose start this server has delegated.
+	isDeclared bool
 }
 
 // uploader includes the key, so that requests with a wrong one cost the broadcaster nothing.
@@ -84,10 +86,27 @@ func (u *linkUsage) recordSavedUpload(request *logpb.SubmitRequest, maxBps int64
 	if u.forwardedRates == nil {
 		u.forwardedRates = make(map[cluster.ReplicaKey]forwardedRate)
 	}
-	duration := time.Duration(request.DurationNanos)
-	u.forwardedRates[cluster.FormatReplicaKey(request.Stream, request.Rendition)] = forwardedRate{
-		measureBitrate(request, maxBps), time.Now().Add(duration + timeouts.SegmentDuration),
+	key := cluster.FormatReplicaKey(request.Stream, "")
+	rate := u.forwardedRates[key]
+	if !rate.isDeclared {
+		key, rate.bitrateBps = cluster.FormatReplicaKey(request.Stream, request.Rendition), measureBitrate(request, maxBps)
 	}
+	rate.expiresAt = getSuccessorDeadline(request)
+	u.forwardedRates[key] = rate
+}
+
+// recordDelegatedStart reserves declaredBps, as a local start would, for as long as this server forwards the uploads of request's stream.
+func (u *linkUsage) recordDelegatedStart(request *logpb.SubmitRequest, declaredBps int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.forwardedRates == nil {
+		u.forwardedRates = make(map[cluster.ReplicaKey]forwardedRate)
+	}
+	u.forwardedRates[cluster.FormatReplicaKey(request.Stream, "")] = forwardedRate{declaredBps, getSuccessorDeadline(request), true}
+}
+
+func getSuccessorDeadline(request *logpb.SubmitRequest) time.Time {
+	return time.Now().Add(time.Duration(request.DurationNanos) + timeouts.SegmentDuration)
 }
 
 func (u *linkUsage) recordUnsavedUpload(sender uploader, byteCount int, bitrateBps int64) {
