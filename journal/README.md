@@ -331,6 +331,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-lab-misjudged-offline-answers](bug-lab-misjudged-offline-answers.md): The lab counted true 404s as errors, and false ones as no violation
 - [bug-lag-ignores-hls-and-parts](bug-lag-ignores-hls-and-parts.md): The lag metric ignored HLS players and viewers of parts
 - [bug-lagging-rendition-with-long-segments](bug-lagging-rendition-with-long-segments.md): A lagging rendition with segments above 6 s counts as silent
+- [bug-last-slot-not-offered](bug-last-slot-not-offered.md): After one redirect, a directory node stopped offering a server's last slot
 - [bug-late-call-makes-stream-public](bug-late-call-makes-stream-public.md): A late call made a private stream public
 - [bug-late-fence](bug-late-fence.md): Nodes with empty disks trusted a wiped etcd, and reused number 1
 - [bug-late-joiner-follows-raid](bug-late-joiner-follows-raid.md): A viewer that joined after a raid's instant was sent to its target

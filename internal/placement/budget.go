@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,7 @@ func (b *budget) estimateFreeBps(now instant, mode estimateMode) int64 {
 // constant rate of redirects during the elapsed time since the previous report.
 func (b *budget) settlePending(elapsed time.Duration) {
 	settledShare := float64(elapsed) / float64(elapsed+redirectTransitTime)
-	b.pendingBps.Add(-int64(float64(b.pendingBps.Load()) * settledShare))
+	b.pendingBps.Add(-int64(math.Ceil(float64(b.pendingBps.Load()) * settledShare)))
 }
 
 // drawWeighted returns an index below count with a probability that grows with its weight, or -1
