@@ -18,5 +18,7 @@ A forward gives no slot, and its token names the target, so it adds no [cycle](b
 **Result.** On real processes, the reload got 307 `forward` and then 200 in 3 of 3 runs that reached the move.
 
 **Cost.** One string for each slot and forward. If the target crashes, B forwards such a player until the roster shows that, as it does with its own tokens.
+That takes about 10 s. An independent, model-run test with a scripted player had 18 failed reloads in 9.4 s, against a 200 after 0.4 s before this fix (2 of 2 runs each). With a token of B it took 10.4 s before, and 11.0 s after.
+The fix stays, because this needs a second crash within 30 s of a move. It is a known issue (`TestMovedPlayerIsNotForwardedToAFailedTarget`).
 
 **Test.** `TestResumedPlayerIsForwardedAfterAMove`.

@@ -39,6 +39,7 @@ The server now keeps redirecting them until none has asked for 10 s, or until `d
 The wait for players of long segments is in [its own entry](bug-drain-ends-players-of-long-segments.md).
 
 **Open.** A player that outlasts `drain-timeout` stops: `TestDrainOutlastsPlayersThatReturnToTheirFirstServer` checks the wait, and has that as an expected failure. Such a player has one URL for its whole life.
+Shaka Player delays the exit too, because its segment requests keep the first server. In an independent, model-run test, the server exited after 90 s, and the player continued (2 of 2 runs). 03ac1ae5 also waited until `drain-timeout`.
 Every URL that the cluster knows names one node, so a session cannot outlive a restart of all nodes in turn. A wait without a limit would let any anonymous viewer block an upgrade.
 
 The remaining choice is which node the URL names. An attempt gave four ffmpeg 5.1 players a multivariant playlist whose variant was at a directory node, on five servers. All four played through two drains and skipped nothing.
