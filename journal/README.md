@@ -290,6 +290,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-waiting-fragment](bug-ffmpeg-waiting-fragment.md): Waiting fragments of a killed fMP4 run were saved in the next run
 - [bug-ffmpeg-waits-for-refused-files](bug-ffmpeg-waits-for-refused-files.md): ffmpeg's files waited for files that could not be saved
 - [bug-final-answers-without-evidence](bug-final-answers-without-evidence.md): Final answers rested on a cache, or on a pair that may be superseded
+- [bug-first-files-out-of-order](bug-first-files-out-of-order.md): `vod` variants that started in an etcd outage lost files for the whole run
 - [bug-first-files-split-between-servers](bug-first-files-split-between-servers.md): An ffmpeg run's first files reached different servers while starts were refused
 - [bug-first-join-reports-timeouts](bug-first-join-reports-timeouts.md): A Go viewer that joins during a broadcast's first segment reports timeouts
 - [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then

@@ -216,7 +216,7 @@ func (r *run) submitFile(ctx context.Context, f *file, awaitsPredecessor bool) (
 			f.predecessor, f.listing.unusedIndexCount = lastSaved, f.index-lastSaved.index-1
 		}
 		lastDuration, upload.Run.FollowsInterruption = r.listings.lastDuration, r.interruptedIndex != nil && *r.interruptedIndex < f.index
-		upload.RequiresLocalStart = f.listing.playlist == "" && !r.firstFiles.isComplete
+		upload.RequiresLocalStart = f.listing.playlist == "" && !r.firstFiles.isComplete && !r.firstFiles.hasSeveralIndexes
 	})
 	initSection, err := r.admitFile(ctx, f)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/media"
@@ -25,6 +26,10 @@ type firstFiles struct {
 	stems      []string // The names without their extensions.
 	checksums  []uint32
 	isComplete bool
+	// Until reorderDeadline, no unlisted file is saved, and the files with the earliest timestamps count as the first ones.
+	// Files that have waited for their key check continue in any order.
+	reorderDeadline   time.Time
+	hasSeveralIndexes bool // Among the files before reorderDeadline.
 	// declaration is that of the first file, if it was saved before the others arrived.
 	declaration segment.Rendition
 }
@@ -33,15 +38,24 @@ func (g *firstFiles) addFile(f *file) {
 	if g.isComplete || slices.Contains(g.stems, getStem(f.name)) {
 		return
 	} else if len(g.stems) == 0 {
-		g.timing = f.timing
+		g.timing, g.reorderDeadline = f.timing, f.receivedAt.Add(listingTimeout)
+	} else if g.hasOtherTimestamps(f) && f.timing.Duration > 0 && f.receivedAt.Before(g.reorderDeadline) {
+		if g.hasSeveralIndexes = true; f.timing.Start > g.timing.Start {
+			return
+		}
+		g.timing, g.stems, g.checksums = f.timing, nil, nil
 	}
 	stems, checksum := append(slices.Clone(g.stems), getStem(f.name)), crc32.ChecksumIEEE(f.upload.Body)
-	g.isComplete = 2*media.MeasureDistance(g.timing.Start, f.timing.Start) >= min(g.timing.Duration, f.timing.Duration) ||
+	g.isComplete = g.hasOtherTimestamps(f) ||
 		slices.Contains(g.checksums, checksum) || findSharedNumber(stems) == "" || len(stems) > segment.MaxRenditionCount ||
 		(len(stems) > 1 && slices.Contains(stems, findSharedNumber(stems))) // A name without a prefix shows no variant.
 	if !g.isComplete {
 		g.stems, g.checksums = stems, append(g.checksums, checksum)
 	}
+}
+
+func (g *firstFiles) hasOtherTimestamps(f *file) bool {
+	return 2*media.MeasureDistance(g.timing.Start, f.timing.Start) >= min(g.timing.Duration, f.timing.Duration)
 }
 
 // findSharedDigits returns the digits with which all stems end. isWhole is true if no stem has a digit before them.

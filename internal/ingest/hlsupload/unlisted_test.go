@@ -59,6 +59,33 @@ func TestFirstFilesShowTheirVariants(t *testing.T) {
 	}
 }
 
+// Files that have waited for their key check continue together, in any order.
+func TestFirstFilesShowTheirVariantsInAnyOrder(t *testing.T) {
+	for _, test := range []struct {
+		names    string
+		interval time.Duration
+		expected string
+	}{
+		{"high0.ts high1.ts low0.ts low1.ts", time.Millisecond, "high0 low0"},
+		{"low2.ts high2.ts high1.ts low0.ts low1.ts high0.ts", time.Millisecond, "low0 high0"},
+		{"index2.ts index0.ts index1.ts", time.Millisecond, "index0"},
+		{"high0.ts high1.ts low0.ts", listingTimeout, "high0"},
+		{"high1.ts high0.ts low0.ts", listingTimeout, "high1"},
+	} {
+		var group firstFiles
+		for position, name := range strings.Fields(test.names) {
+			parsed := parseFileName(name)
+			group.addFile(&file{
+				fileName: parsed, upload: ingest.Upload{Body: []byte(name)}, receivedAt: time.Unix(0, 0).Add(time.Duration(position) * test.interval),
+				timing: media.Timing{Start: time.Duration(parsed.index) * 2 * time.Second, Duration: 2 * time.Second},
+			})
+		}
+		if actual := strings.Join(group.stems, " "); actual != test.expected {
+			t.Errorf("first files of %q at intervals of %v = %q, expected %q", test.names, test.interval, actual, test.expected)
+		}
+	}
+}
+
 func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
 	for _, test := range [][3]string{
 		{"stream_00.m4s stream_10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
