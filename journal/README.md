@@ -233,6 +233,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-cut-off-servers-serve-takedown](bug-cut-off-servers-serve-takedown.md): Servers that were cut off together kept serving a stream after its takedown
 - [bug-damaged-copy-counts](bug-damaged-copy-counts.md): A damaged copy counted as a copy until it was read
 - [bug-dashboard-figures-mislead](bug-dashboard-figures-mislead.md): Five figures of the dashboard were misleading
+- [bug-delayed-playlist-matches-another-variant](bug-delayed-playlist-matches-another-variant.md): A delayed playlist gives a file to another variant (open)
 - [bug-delayed-video-moves-segment-ends](bug-delayed-video-moves-segment-ends.md): Delayed video and low frame rates got wrong segment durations
 - [bug-diverged-etcd-members](bug-diverged-etcd-members.md): etcd members with different histories served as one cluster
 - [bug-documents-contradict-product](bug-documents-contradict-product.md): The documents contradicted the product
