@@ -419,3 +419,93 @@ The following tables have the definitions above, and the same limits.
 **Question.** Since 3f1acc28, a region that is cut off sends its new viewers elsewhere, the refusal of starts has changed twice, and a change that admitted more joins in a surge was undone. All of that was measured only on one machine.
 Does the cut-off region still refuse joins for 19 s, do 60,000 starts still succeed, and does every acknowledged segment stay fetchable with one content? Only the full fleet has 14 regions and those rates.
 The hosts' sizes and the commands are the same. There is one run, with seed 1, whatever its result.
+
+Measured at e51e83c8, once, on other machines of the same sizes, for 429 core-hours.
+
+| | 3f1acc28 | e51e83c8 |
+|---|---|---|
+| Violations; target 0 | 80,652; invalid | **54,677**; invalid |
+| Raid join p99, ms; target 300 | 515 and 1,184 | **934 and 1,542** |
+| Joins refused in the partition | 12,314 | 20,664 |
+| Refusals of the cut-off region's admitted viewers | 96,394 | 22,858 |
+| Resume p99 after the loss of a host, ms | 12,300 | 3,315 |
+| Lookup p99, ms | 137 | 1,429 |
+| Fetches without an answer | 0 of 265,985 | 0 of 266,141 |
+| Segments that publishers gave up | 17 | 25 |
+| The product's cores; over the limit | 324; 11.6 | 381; 13.8 |
+| µs for a delivery: a server; the load generator | 225; 104 | 263; 126 |
+| From outside, median; busiest: first raid | 67%; 80% | 78%; 92% |
+| The same in the partition | 70%; 85% | 83%; 97% |
+
+**Both targets are missed, and the raids were slower than before.** The run is invalid because a load worker was up to 6.5 s late. The violations are 38,758 drops, 7,470 skips, 4,654 late saves and 3,795 late deliveries,
+and faults excused 79,002 more. The clients of one host, which lost 736 core-seconds to its hypervisor, had 11,632 of them.
+The servers took 17% more time for a delivery, and the load generator, which had hardly changed, 21%. So these machines were probably slower, and the run neither shows nor excludes a regression.
+On one quiet machine, [the raid's p99 is unchanged](lower-costs.md).
+
+- **Nothing saved was lost.** 8,454,978 acknowledgements and 343,703,835 deliveries had no second content, disorder or missing marker. All 60,000 starts succeeded, with a first save's p99 of 2.5 s.
+- **Joins in the partition are still refused,** over 500 a second from its 5th to its 19th second, and their p99 was 16 s. My guess that 2a7ac364 had removed the cause was wrong, or incomplete.
+  The undone [allowance for joins in a surge](bug-standby-shares-collapse-in-a-partition.md) may explain the rise. That is not traced.
+- **Not traced either:** the lookups' p99, six uploads that ended with 503, and the first saves that had not come by the run's end, of broadcasts that began in the partition and just after it.
+  The 63 answers of 404 all preceded their stream's first save.
+
+| Phase | Requests | Hosts | Limit | Half | 90% | Last | Why the last tenth were last | Unserved |
+|---|---|---|---|---|---|---|---|---|
+| fleet start | start | 355 | 3.48 | 9.75 | 10.96 | 12.07 | 35 x usual duration | 0 of 355 |
+| broadcast starts | first save | 308 | 40.54 | 42.96 | 43.41 | 44.32 | 20 x usual duration, 5 x slower machine, 5 x waiting for others | 0 of 60000 |
+| viewer ramp | join | 308 | 40.23 | 40.91 | 44.86 | 65.14 | 18 x waiting for others, 12 x slower machine | 0 of 2600000 |
+| 10 s raid+lookups | raid join | 308 | 60.21 | 60.22 | 60.51 | 61.45 | 22 x slower machine, 7 x waiting for others, 1 x more work | 0 of 398000 |
+| 80 s pause | resume | 308 | 0.21 | 8.92 | 10.22 | 13.12 | 16 x usual duration, 11 x slower machine, 2 x waiting for others | 0 of 4477 |
+| 80 s pause | retried upload | 305 | 0.40 | 9.51 | 10.49 | 13.97 | 22 x waiting for others, 8 x slower machine | 0 of 1771 |
+| 80 s pause | repair | 21 | 1.00 | 5.09 | 12.36 | 13.05 | 2 x usual duration | 0 of 22 |
+| 90 s recovery | return | 1 | 1.44 | 1.44 | 1.44 | 1.44 | 1 x usual duration | 0 of 1 |
+| 90 s recovery | resume | 305 | 0.21 | 4.02 | 8.19 | 10.89 | 19 x usual duration, 5 x slower machine, 5 x waiting for others | 0 of 8873 |
+| 90 s recovery | retried upload | 307 | 0.40 | 8.68 | 9.79 | 10.69 | 27 x usual duration, 3 x waiting for others | 0 of 2029 |
+| 90 s recovery | repair | 29 | 1.00 | 7.31 | 11.48 | 12.30 | 1 x more work, 1 x waiting for others | 0 of 34 |
+| 125 s raid | raid join | 308 | 5.21 | 6.13 | 7.14 | 11.06 | 18 x slower machine, 10 x waiting for others, 2 x more work | 0 of 398000 |
+| 155 s partition | resume | 308 | 0.21 | 12.51 | 13.33 | 31.61 | 14 x waiting for others, 13 x slower machine, 2 x fault | 23 of 285721 |
+| 155 s partition | retried upload | 308 | 0.40 | 11.10 | 13.49 | 15.97 | 18 x waiting for others, 7 x fault, 5 x slower machine | 2 of 23940 |
+| 155 s partition | repair | 308 | 1.00 | 35.26 | 42.08 | 51.34 | 10 x usual duration, 10 x waiting for others, 5 x fault | 1 of 527 |
+| 180 s recovery | return | 96 | 1.01 | 4.13 | 6.01 | 14.04 | 3 x fault, 3 x slower machine, 3 x usual duration | 0 of 96 |
+| 180 s recovery | resume | 305 | 0.21 | 9.27 | 9.90 | 12.55 | 22 x more work, 4 x slower machine, 2 x usual duration | 0 of 6577 |
+| 180 s recovery | retried upload | 308 | 0.40 | 9.46 | 11.33 | 12.49 | 22 x waiting for others, 4 x slower machine, 4 x usual duration | 0 of 2263 |
+| 180 s recovery | repair | 98 | 0.98 | 7.13 | 14.24 | 16.30 | 9 x usual duration | 0 of 135 |
+| 195 s pause | resume | 308 | 0.21 | 3.09 | 3.57 | 10.19 | 18 x usual duration, 8 x waiting for others, 4 x slower machine | 0 of 11429 |
+| 195 s pause | retried upload | 304 | 0.40 | 7.28 | 10.53 | 11.40 | 23 x usual duration, 7 x waiting for others | 0 of 1490 |
+| 195 s pause | repair | 92 | 1.00 | 12.42 | 24.28 | never | 6 x waiting for others, 2 x slower machine, 1 x lost packets | 17 of 135 |
+
+| Phase | raid join | join | resume | upload | retried upload | first save | key | lookup |
+|---|---|---|---|---|---|---|---|---|
+| broadcast starts |  |  |  | 209; 478 (689253) | 819; 1506 (90) | 1417; 2470 (60000) | 1464; 2256 (60000) |  |
+| viewer ramp |  | 257; 872 (2600000) | 537; 4237 (13437) | 225; 630 (1282696) | 958; 4304 (7737) |  | 1090; 1518 (15) |  |
+| 0 s steady |  | 296; 1054 (46889) | 355; 2466 (5433) | 221; 690 (298704) | 1012; 3341 (1159) | 1154; 1928 (96) | 1214; 1638 (102) |  |
+| 10 s raid+lookups | 228; 934 (398000) | 304; 1318 (329184) | 754; 7520 (44329) | 229; 756 (2084462) | 1004; 5219 (15442) | 1179; 2219 (577) | 1238; 1918 (574) | 28; 1429 (600000) |
+| 80 s pause |  | 302; 1052 (46790) | 195; 2728 (4477) | 225; 603 (297894) | 977; 3446 (1771) | 1110; 6010 (97) | 1106; 1870 (90) |  |
+| 90 s recovery |  | 302; 1190 (46812) | 289; 1949 (8873) | 225; 753 (298272) | 1069; 3125 (2029) | 1179; 2514 (90) | 1237; 1862 (99) |  |
+| 100 s leave |  | 301; 1155 (117040) | 1707; 9702 (8954) | 224; 670 (745983) | 954; 9587 (3351) | 1127; 2168 (226) | 1182; 1826 (231) |  |
+| 125 s raid | 251; 1540 (398000) | 305; 1258 (140697) | 316; 3779 (13334) | 228; 705 (893856) | 1022; 2832 (5564) | 1153; 2581 (278) | 1227; 1930 (273) |  |
+| 155 s partition |  | 352; 16320 (117068) | 830; 7597 (294937) | 261; 850 (725376) | 1150; 10266 (25339) | 1326; unserved (185) | 1335; 17510 (188) |  |
+| 180 s recovery |  | 319; 1186 (70449) | 427; 4342 (7624) | 248; 717 (447168) | 1002; 4282 (2741) | 1278; unserved (139) | 1272; 3661 (127) |  |
+| 195 s pause |  | 309; 1146 (70262) | 188; 6662 (14461) | 238; 630 (447751) | 1010; 7424 (2132) | 1205; 1998 (109) | 1235; 1770 (98) |  |
+
+| Phase | Seconds | Computing | Sending | Other kernel | Disk | Stolen | Idle | Run queue | Commit |
+|---|---|---|---|---|---|---|---|---|---|
+| fleet start | 11.0 | 8.9 | 0.51 | 16.3 | 0.25 | 3.7 | 70.3 | 4.0 | 0 |
+| broadcast starts | 43.0 | 5.5 | 3.6 | 9.6 | 3.6 | 10.0 | 67.8 | 8.8 | 3.8 |
+| viewer ramp | 43.0 | 19.4 | 6.8 | 20.7 | 3.1 | 10.5 | 39.6 | 31.6 | 4.5 |
+| 0 s steady | 10.0 | 17.9 | 7.0 | 20.6 | 3.3 | 8.8 | 42.5 | 28.1 | 4.0 |
+| 10 s raid+lookups | 60.5 | 20.0 | 7.2 | 21.7 | 3.0 | 8.5 | 39.6 | 32.5 | 4.3 |
+| 80 s pause | 10.0 | 20.4 | 7.2 | 22.4 | 2.9 | 7.5 | 39.5 | 33.7 | 4.0 |
+| 90 s recovery | 9.8 | 20.0 | 7.3 | 21.9 | 3.0 | 7.3 | 40.5 | 31.5 | 4.0 |
+| 100 s leave | 25.0 | 20.6 | 7.3 | 21.9 | 2.9 | 7.1 | 40.3 | 32.2 | 4.0 |
+| 125 s raid | 7.1 | 25.7 | 7.7 | 23.5 | 2.4 | 6.8 | 33.9 | 41.1 | 4.1 |
+| 155 s partition | 13.5 | 26.5 | 7.9 | 24.8 | 2.6 | 6.3 | 31.9 | 42.4 | 4.5 |
+| 180 s recovery | 11.3 | 24.4 | 7.8 | 24.1 | 3.1 | 7.2 | 33.5 | 39.4 | 4.3 |
+| 195 s pause | 10.5 | 22.9 | 7.4 | 23.4 | 2.7 | 7.5 | 36.0 | 38.0 | 4.2 |
+
+| Operation | Least µs | System calls | Writes | Packets of both ends | Bytes | Measured µs | Measured writes | Ratio of µs |
+|---|---|---|---|---|---|---|---|---|
+| delivery | 7.4 | 2.0 | 1.0 | 2.0 | 822 | 141 | 1.1 | 19.1 |
+| save | 189 | 10.0 | 3.0 | 6.6 | 750 | 2536 | 11.4 | 13.4 |
+| copy | 5.7 | 2.0 | 1.0 | 1.5 | 364 | 365 | 2.4 | 64.1 |
+| handshake | 469 | 5.0 | 1.0 | 7.5 | 1811 | 1029 | 1.0 | 2.2 |
+| cores | 27.6 |  |  |  |  | 381 |  | 13.8 |
