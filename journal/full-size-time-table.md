@@ -443,7 +443,7 @@ The servers took 17% more time for a delivery, and the load generator, which had
 On one quiet machine, [the raid's p99 is unchanged](lower-costs.md).
 
 - **Nothing saved was lost.** 8,454,978 acknowledgements and 343,703,835 deliveries had no second content, disorder or missing marker. All 60,000 starts succeeded, with a first save's p99 of 2.5 s.
-- **Joins in the partition are still refused,** over 500 a second from its 5th to its 19th second, and their p99 was 16 s. My guess that 2a7ac364 had removed the cause was wrong, or incomplete.
+- **Joins in the partition are still refused,** over 500 a second from its 4th to its 18th second, and their p99 was 16 s. My guess that 2a7ac364 had removed the cause was wrong, or incomplete.
   The undone [allowance for joins in a surge](bug-standby-shares-collapse-in-a-partition.md) may explain the rise. That is not traced.
 - **Not traced either:** the lookups' p99, six uploads that ended with 503, and the first saves that had not come by the run's end, of broadcasts that began in the partition and just after it.
   The 63 answers of 404 all preceded their stream's first save.
