@@ -92,6 +92,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [late-calls-behind-a-proxy](late-calls-behind-a-proxy.md): A late admin call without a version is a limit
 - [late-reports](late-reports.md): Late reports are no evidence of missing capacity
 - [late-saves](late-saves.md): Saves on an oversubscribed link
+- [leads-of-0.8.0](leads-of-0.8.0.md): Open leads of 0.8.0 without a test
 - [leads-of-61c0118](leads-of-61c0118.md): Four leads on placement and delivery at 61c0118
 - [leads-on-a-full-cluster](leads-on-a-full-cluster.md): Leads on a full cluster
 - [limits-of-one-core](limits-of-one-core.md): The limits of one core

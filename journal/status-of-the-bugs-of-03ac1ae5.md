@@ -1,7 +1,8 @@
 # What became of the bugs that were known at 03ac1ae5
 
-An independent, model-run review compared each bug and lead of that release with the journal, the commits and the tests at 5684432c. It repeated no reproduction, except where an entry says so.
-A bug without such evidence is "not reached". "Fixed" rests on the linked entry, which names the test and says whether real processes ran. The [known issues](../docs/known-issues.md) have the present state.
+An independent, model-run review compared each bug and lead of that release with the journal, the commits and the tests at 5684432c. It repeated no reproduction, except where an entry says so. The table was then updated to 7eb24935 from the later commits and entries.
+A bug without such evidence is "not reached". "Fixed" rests on the linked entry, which names the test and says whether real processes ran. The [known issues](../docs/known-issues.md) have the present state,
+and [the leads](leads-of-0.8.0.md) what has no test. "Open" means reproduced by an expected failure, without a fix.
 
 ## Overload and isolation
 
@@ -19,13 +20,13 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | Lookups and redials multiply; a peer takes unbounded memory | [Fixed](bug-unbounded-peer-input.md), in unit tests only |
 | An expired lease refuses after all the work | [Partly fixed](bug-repeated-refusals.md#left-unchanged): the viewer stays, and the work remains |
 | Publishers share the queue of handshakes | [Refuted as a feedback](bug-repeated-refusals.md#left-unchanged), by its author's reasoning only |
-| 3 million viewers collapse after a partition | [Partly fixed](full-size-time-table.md): no collapse and no unanswered fetch, but 80,652 violations |
+| 3 million viewers collapse after a partition | [Partly fixed](full-size-time-table.md#the-last-run-of-080): no collapse and no unanswered fetch, but 54,677 violations in an invalid run. The partition refused 20,664 joins |
 | No run on many machines is valid and clean | [Tried and failed](lower-costs.md#a-tenth-of-the-scale) |
 | A pause of etcd on two cores refuses viewers | [Not reproduced](resumes-on-busy-cores.md#after-the-reserve-for-broadcasts) in one run |
 | Window fetches get no answer | Tried and failed, for [a flood of joins](limits-of-one-core.md#attempts-for-the-window-fetches) and [a repair](leads-on-a-full-cluster.md#window-fetches). The original runs were not repeated |
-| A CPU shortage causes millions of reads | [Partly fixed](bug-saves-collapse.md): the benchmark of starts and the partition with parts were not repeated |
+| A CPU shortage causes millions of reads | [Partly fixed](bug-saves-collapse.md): the benchmark of starts and the partition with parts were not repeated. Starts still overload shared cores: [a limit](cpu-capacity.md) was undone |
 | A container's quota disables the CPU reserve | [Fixed](cpu-capacity.md), without a real control group |
-| Redirects cycle on full servers | [Refuted](bug-hls-redirect-cycles.md#full-and-saturated-servers) |
+| Redirects cycle on full servers | [Refuted](bug-hls-redirect-cycles.md#full-and-saturated-servers). Cycles of moves and forwards are [fixed](bug-hls-redirect-cycles.md#cycles-without-a-counted-redirect), and five long reloads are untraced |
 | Uploads abort each other at 1 GiB | [Fixed](upload-memory.md#uploads-aborted-each-other-on-a-full-node) |
 | Small uploads cost a holder much memory; file names escape etcd's budget | [Partly fixed; fixed](bug-small-uploads-cost-much.md) |
 | SRT has no rate limit | [Fixed](bug-program-tables-occupy-ingress.md) |
@@ -42,8 +43,8 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A parser's panic would end both holders | [Fixed](bug-program-tables-occupy-ingress.md) |
 | The manual's SRT command loses its last 0.3 s | Fixed: it has `linger` |
 | `bitlark publish` misses a loss of a multiple of 16 packets | Not reached |
-| SRT's key is in clear text; a pause of the audio stops players; SRT carries only two tracks | Not reached. The manual states them |
-| A second encoder replaces the active one in a failover; SRT's connect timeout fails in one | Not reached. The reconnect after that timeout is [fixed](bug-exited-srt-caller-holds-stream.md) |
+| SRT's key is in clear text; a pause of the audio stops players; SRT carries only two tracks | The pause is open. The others were not reached, and the manual states them |
+| A second encoder replaces the active one in a failover; SRT's connect timeout fails in one | The replacement was tried and is open: a protection of 6 s delays a reconnect from 3.4 to 8.4 s. The timeout was not reached. The reconnect after that timeout is [fixed](bug-exited-srt-caller-holds-stream.md) |
 | VLC opened no broadcast; a waiting part keeps a dead broadcast busy for 6 s | VLC is refuted: with `access=rtmp`, and `access=avio` over RTMP and SRT, a file of 10 s gave five segments. Debian's VLC has no module for `access=srt`, and fails before it connects. The part was not reached |
 
 ## Renditions and parts
@@ -62,7 +63,7 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A listing calls a rendition without a whole segment offline | [Fixed](bug-final-answers-without-evidence.md) |
 | A fast, distant viewer of parts gets `slow-link` | [Partly fixed](fault-runs-with-parts.md): one cause, and the run was not repeated |
 | hls.js stops at a broadcast with only audio | [The player's fault](faults-of-stock-players.md). Its other three stops were not reached |
-| A restart of both holders abandons the open segment, and a forced failover the part in flight | Not reached. The restart is a known issue: the parts stay fetchable, as promised, but no clip or recording has them |
+| A restart of both holders abandons the open segment, and a forced failover the part in flight | The restart is open: the parts stay fetchable, as promised, but no clip or recording has them. The failover was not reached |
 | Viewers of parts are cut off after an owner's crash; a playlist's start moves back; a waiting viewer reports false timeouts | The timeouts are [reproduced](bug-first-join-reports-timeouts.md). The rest was not reached |
 | Endless 204s after 32 quick restarts; withheld segments beside a silent rendition | Not repeated. The first two rows may cover them |
 
@@ -75,22 +76,22 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A full external etcd raises no alert; variables with digits are ignored | Fixed: [1](bug-full-external-etcd-and-plain-log-lines.md), [2](bug-variables-with-digits.md) |
 | A stop or a restore loses ffmpeg's files | [Fixed](bug-uploads-lost-at-a-stop-or-restore.md) |
 | Variants, or names outside UTF-8, are discarded | [Fixed](bug-ffmpeg-variants-were-discarded.md), [except](bug-ffmpeg-file-names.md#what-remains) for some names with `vod` |
-| A run that starts in an etcd outage loses files or variants, or gets a false 429 | [Fixed](bug-ffmpeg-files-lost-in-an-etcd-outage.md) for 2 minutes |
+| A run that starts in an etcd outage loses files or variants, or gets a false 429 | [Fixed](bug-ffmpeg-files-lost-in-an-etcd-outage.md) for 2 minutes, [also with `vod`](bug-first-files-out-of-order.md) |
 | A slow etcd starts no broadcast | [Fixed](bug-slow-etcd-started-no-broadcast.md) |
 | Wrong keys displace an `init.mp4`; a file over 2 s after its successor is lost | [Not reached](bug-ffmpeg-files-lost-in-an-etcd-outage.md#still-open) |
-| With `-http_persistent 1`, a first file gets 202 before its save | Not reached. The manual says that it is no acknowledgement |
-| A successor waits 2 to 13 s for a lost, blocked or refused file | Not reached |
-| A proxy hides the start of an external etcd, and numbers are reused | [Fixed](bug-external-etcd-behind-a-proxy.md), [except](numbers-after-a-cold-start.md#what-remains) for the number that was open |
+| With `-http_persistent 1`, a first file gets 202 before its save | Open |
+| A successor waits 2 to 13 s for a lost, blocked or refused file | [Partly fixed](bug-ffmpeg-waits-for-refused-files.md): for a refused file, at the server that got the refusal |
+| A proxy hides the start of an external etcd, and numbers are reused | [Fixed](bug-external-etcd-behind-a-proxy.md), [except](numbers-after-a-cold-start.md#what-remains) for the number that was open. Three fixes and a proof of that case failed |
 | A wrong clock at a cold start reuses numbers | [Partly fixed](numbers-after-a-cold-start.md#what-remains): a holder's clock no longer matters. It is proved unavoidable only if every clock is behind, and no second check of that proof is recorded |
 | A member that has missed a compaction makes numbers jump | [Fixed](bug-cold-start-after-compaction.md) |
 | Duplicates of both holders give two owners without a voter | [Fixed](bug-duplicates-without-a-voter.md) from three servers on, in the simulation only |
 | Holders that are cloned with their memory give two owners | Not reached. The fault model names it, without a proof of its own |
-| A stream forgets a broadcast's ID after 256 | Not reached. [The proof](bug-ended-broadcast-revived.md#the-limit-of-256) holds only for arbitrary IDs |
+| A stream forgets a broadcast's ID after 256 | Open. [The proof](bug-ended-broadcast-revived.md#the-limit-of-256) holds only for arbitrary IDs |
 | A late file of another variant is saved as the first's | Not reached |
 | The scrub gets a tenth of the disk; a copy without etcd has no rate | [Fixed](interim-copies.md), in virtual time only. A log that takes over 60 s to read remains a limit |
 | Segments have one copy for over 60 s under overlapping faults | [Fixed](bug-interim-copy-never-repaired.md#the-same-for-a-former-holder) in the simulation. The run was not repeated |
 | A drain waits for a removed holder; a backup takes quadratic time | Fixed: [1](bug-drain-waits-for-a-removed-holder.md), [2](bug-quadratic-key-listing.md) |
-| A restore loses first keys, the event feed and raids | [Fixed](bug-restore-lost-a-first-key-in-use.md) for keys in use. The rest was not reached |
+| A restore loses first keys, the event feed and raids | [Fixed](bug-restore-lost-a-first-key-in-use.md) for keys in use, and open for unused ones. The loss of the feed and the raids is intended and documented |
 | A delivered, unacknowledged segment is lost after three failures; a repair on a very long path is late | Not reached |
 | A broadcast stops in an outage during a swap, when its numbers run out, at a restart or a disk's loss in a fence, or if it only repeats a 503 | Not reached |
 | Split votes delay failovers; a failover takes 6 s between distant regions | Not reached |
@@ -104,11 +105,11 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A removed playback secret is accepted; a key is logged | Fixed: [1](bug-removed-playback-secret.md), [2](bug-key-logged-as-name.md) |
 | A node without etcd refuses a public stream or sends a canceled raid; a redirect has an expired signature | [Fixed](bug-answers-without-a-lease.md) |
 | A complete listing lacks segments; one holder lists nothing | [Fixed](bug-final-answers-without-evidence.md) |
-| The recorder omits segments, and exits with 0 | Fixed: [1](bug-recorder-omits-segments.md), [2](bug-recorder-exit-status.md) |
+| The recorder omits segments, and exits with 0 | Fixed: [1](bug-recorder-omits-segments.md), [2](bug-recorder-exit-status.md). A recent clip that lacks a broadcast after its takedown is open |
 | Usage counts twice, or undercounts without a flag | [Fixed](bug-usage-is-wrong.md) |
 | Events are omitted or outdated | [Fixed](bug-events-omitted-or-late.md) |
 | A stream that becomes private interrupts its recorder | The manual now says that it needs the playback secret |
-| A viewer that moves while its broadcaster is silent is not counted | [Confirmed](bug-usage-is-wrong.md), and not fixed |
+| A viewer that moves while its broadcaster is silent is not counted | [Open](bug-usage-is-wrong.md) |
 | Webhooks resume after 12.7 s, for a bound of 12 | Not reached |
 
 ## Viewers and players
@@ -121,7 +122,7 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | A viewer is moved into a partition; a body is reset while both holders are down; a leave gets 503 | Fixed in virtual time: [1](bug-move-into-a-partition.md), [2](bug-body-begun-on-an-old-proof.md), [3](bug-leave-at-a-starting-node.md) |
 | New viewers take the slots of a server that nobody remembers | [Fixed](bug-restart-gives-slots-to-new-viewers.md#a-server-that-nobody-remembers) |
 | HLS players of a full server are late after a stall | [Partly fixed](bug-players-late-after-a-backlog.md): only if other servers have room |
-| On busy cores, resumes and restarts are late or drop viewers | [Tried and failed](resumes-on-busy-cores.md#after-the-reserve-for-broadcasts) |
+| On busy cores, resumes and restarts are late or drop viewers | [Tried and failed](resumes-on-busy-cores.md#after-the-reserve-for-broadcasts) at 60 to 70% CPU use. [The standard workloads](../docs/performance.md#failure-at-peak) are better in three runs each: no violation, a resume p99 of 3.6 to 3.7 s instead of 4.1 to 4.8, and 9 to 20% of joins refused after a restart instead of 27 to 36% |
 | One side of a complete partition admits new viewers while the other refuses displaced ones | [Proved unavoidable](bug-admission-hold-in-partition.md) if the viewer reaches only one side. A second reading has checked that |
 | Late deliveries after a pause of the owner; outranked viewers; 503 for an HLS segment | [Not reproduced](leads-on-a-full-cluster.md) in four runs |
 | The loss of only a region's outgoing packets is not detected | [Refuted](raids-in-a-partition.md) on real TCP |
@@ -129,7 +130,7 @@ A bug without such evidence is "not reached". "Fixed" rests on the linked entry,
 | Players stop or pause at a jump of the numbers | [Fixed](bug-players-stop-at-a-jump.md), except for Shaka Player with parts |
 | video.js freezes with parts, GStreamer with fMP4, and Chromium at a gap | [The players' faults](faults-of-stock-players.md) |
 | Stock players stop or wait when their server crashes, hangs or exits | Not reached |
-| The six known issues of slow links and pauses | Not reached |
+| The six known issues of slow links and pauses | Not reached. A fix for [a paused Go viewer](bug-paused-viewer-reports-a-slow-link.md) was undone |
 | Single runs had a redirect back to its server, outranked viewers, a directory node without servers, a false 404, or late responses after a power failure | [Not reached](bug-untraced-observations.md) |
 | Raids refuse 17% of their joins while a nearly full region is killed | Not reached |
 
