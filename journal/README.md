@@ -71,6 +71,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [hls-playback](hls-playback.md): HLS for unmodified players
 - [hosting-rule](hosting-rule.md): Host or redirect: the decision at an entry server
 - [independent-broadcaster-test](independent-broadcaster-test.md): An independent test of the promises to broadcasters
+- [independent-check-of-0.8.0](independent-check-of-0.8.0.md): Independent check of 0.8.0
 - [independent-check-of-ingress-and-access](independent-check-of-ingress-and-access.md): The independent check of ingresses, parts, renditions and access
 - [independent-check-over-https](independent-check-over-https.md): The independent check over HTTPS
 - [independent-check](independent-check.md): An independent check of the promises
