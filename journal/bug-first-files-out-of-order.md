@@ -26,6 +26,9 @@ The limit keeps a much later file with wrapped or reset timestamps from counting
 In the restore's trial, the servers logged one 400 "is in no playlist", although every run had its 32 files. It was not traced.
 By reading, a variant is still missed if its first file continues over 0.8 s after the run's first, and behind a later file.
 
+**The fix had a regression,** which an independent, model-run test of it found. It compared starts without the wrap of MPEG-TS timestamps, so with segments of 0.5 s and a wrap inside file 0, a run lost 1 of 32 files, in 3 of 3 trials.
+With `media.IsLaterStart`, that test's 36 runs saved all 576 files, and the runs that start without etcd still lost none (one trial each). This change follows [the final check](independent-check-of-0.8.0.md).
+
 ## Test
 
-`TestFirstFilesShowTheirVariantsInAnyOrder`.
+`TestFirstFilesShowTheirVariantsInAnyOrder`, and `TestFirstFilesPrecedeAWrapOfTheirTimestamps` for the regression.

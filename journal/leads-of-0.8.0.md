@@ -62,9 +62,7 @@ None of these was run.
 
 ## From the last tests
 
-These came after the last change of code, and have no test in CI.
+These came last, and have no test in CI.
 
-- With `vod` variants and segments of 0.5 s, timestamps that wrap inside the first file lost 1 of 32 files, in 3 of 3 runs. That is a regression of fde26e54: by reading, `firstFiles.addFile` compares starts without the wrap.
-  It stays, because without that commit 6 of 6 such runs that began while etcd hung lost half or more.
 - A server that forwards an ffmpeg run without `Bitlark-Bitrate` reserves `max-bitrate-mbps` for it. A nearly full one without CPU time started 3 of 9 small runs, against 5 before 861526b3.
 - [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, untraced drops and unanswered fetches on a nearly full cluster, and three probable errors of `test/blackbox`, which make it exit 1.

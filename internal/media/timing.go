@@ -42,6 +42,9 @@ func MeasureDistance(a, b time.Duration) time.Duration {
 	return min(distance, (timestampPeriod - distance).Abs())
 }
 
+// IsLaterStart reports whether the start a follows b. Either may have wrapped.
+func IsLaterStart(a, b time.Duration) bool { return (a > b) == ((a - b).Abs() <= timestampPeriod/2) }
+
 // MeasureSegment takes the same bodies as InspectFormat. It returns zero if body cannot be parsed.
 func MeasureSegment(body []byte) (timing Timing) {
 	if section, fragments, isMP4 := SplitMP4(body); isMP4 {

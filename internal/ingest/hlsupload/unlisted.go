@@ -40,7 +40,7 @@ func (g *firstFiles) addFile(f *file) {
 	} else if len(g.stems) == 0 {
 		g.timing, g.reorderDeadline = f.timing, f.receivedAt.Add(listingTimeout)
 	} else if g.hasOtherTimestamps(f) && f.timing.Duration > 0 && f.receivedAt.Before(g.reorderDeadline) {
-		if g.hasSeveralIndexes = true; f.timing.Start > g.timing.Start {
+		if g.hasSeveralIndexes = true; media.IsLaterStart(f.timing.Start, g.timing.Start) {
 			return
 		}
 		g.timing, g.stems, g.checksums = f.timing, nil, nil

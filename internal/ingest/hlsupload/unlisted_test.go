@@ -86,6 +86,23 @@ func TestFirstFilesShowTheirVariantsInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestFirstFilesPrecedeAWrapOfTheirTimestamps(t *testing.T) {
+	const timestampPeriod = (1 << 33) * time.Second / 90_000
+	starts := []time.Duration{timestampPeriod - time.Second, time.Second}
+	for _, names := range []string{"high0.ts low0.ts high1.ts", "high1.ts high0.ts low0.ts"} {
+		var group firstFiles
+		for name := range strings.FieldsSeq(names) {
+			parsed := parseFileName(name)
+			group.addFile(&file{
+				fileName: parsed, upload: ingest.Upload{Body: []byte(name)}, timing: media.Timing{Start: starts[parsed.index], Duration: 2 * time.Second},
+			})
+		}
+		if actual := strings.Join(group.stems, " "); actual != "high0 low0" {
+			t.Errorf("first files of %q = %q, expected high0 low0", names, actual)
+		}
+	}
+}
+
 func TestSectionsAreAssignedOnlyByTheirNames(t *testing.T) {
 	for _, test := range [][3]string{
 		{"stream_00.m4s stream_10.m4s", "init_1.mp4 init_0.mp4", "init_0.mp4 init_1.mp4"},
