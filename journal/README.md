@@ -454,6 +454,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-saves-collapse](bug-saves-collapse.md): Saves never recovered from a partition of 10 s
 - [bug-second-ingress-shares-srt-port](bug-second-ingress-shares-srt-port.md): A second ingress shared an SRT port that was in use
 - [bug-second-restore-revokes-old-key](bug-second-restore-revokes-old-key.md): A second restore revokes a valid key of 074a7c2
+- [bug-second-session-ends-the-restart-reserve](bug-second-session-ends-the-restart-reserve.md): A second report session ended the reserve of a server with an empty disk
 - [bug-second-start-skips-takedown-recovery](bug-second-start-skips-takedown-recovery.md): A second start skipped the takedown recovery
 - [bug-settings-misread](bug-settings-misread.md): Settings and secrets were silently misread
 - [bug-shaka-cannot-start-low-latency-mp4](bug-shaka-cannot-start-low-latency-mp4.md): Shaka Player could not start `low-latency.m3u8` with fMP4

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"path/filepath"
 	"time"
 )
@@ -38,12 +37,6 @@ func (s *server) keepRestartReserve(dataDirectory string) error {
 	if reserveBps > 0 {
 		s.delivery.SetRestartReserveBps(reserveBps)
 	}
-	s.addServices(func(context.Context) error { // Services start after the registration, and before the first public request.
-		if s.metadata.HasLostPredecessorDisk() {
-			s.delivery.AssumeFullRestartReserve()
-		}
-		return nil
-	})
 	s.expectsResumes = reserveBps > 0 && s.publicTLS != nil
 	s.addServices(newStateFile(path, s.delivery.GetRestartReserveBps, s.Logger).saveChanges)
 	return nil

@@ -172,6 +172,9 @@ func (s *server) assembleServices(settings config.Server, log *segmentlog.Log) (
 
 	mux := newMux(access.Options{Viewers: guard, WrapHandler: newDocumentPacer(scheduler)}, s.Metrics, s.checkDiskAndHealth)
 	s.waitUntilReady = func(ctx context.Context) {
+		if s.metadata.HasLostPredecessorDisk() {
+			s.delivery.AssumeFullRestartReserve()
+		}
 		directoryAgent.WaitUntilReady(ctx)
 		s.leases.WaitForFirstRenewal(ctx)
 	}

@@ -168,6 +168,9 @@ type fakeServer struct {
 	// openPaths has the paths of the requests whose bodies are being read.
 	openPaths sync.Map
 	resumed   chan struct{} // Nil unless the server is paused.
+	// stopAgent ends the report sessions. startAgent opens new ones for the process bootID.
+	stopAgent  func()
+	startAgent func(bootID cluster.BootID)
 }
 
 func (s *fakeServer) updateState(update func()) {
@@ -330,17 +333,22 @@ func startFixture(t testing.TB) *fixture {
 func (f *fixture) startServer(member cluster.Member, network *peer.Network) {
 	logger := slog.New(slog.DiscardHandler)
 	server := &fakeServer{id: member.ID, replicas: make(map[string]placement.ReplicaReport), freeBps: capacityBps}
-	server.Agent = agent.New(agent.Options{
-		Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
-		AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
-		IsCongested:        server.isCongested.Load,
-		GetNetworkDelay:    func() time.Duration { return time.Duration(server.networkDelay.Load()) },
-	})
+	server.startAgent = func(bootID cluster.BootID) {
+		member.BootID = bootID
+		started := agent.New(agent.Options{
+			Self: member, Network: network, Metadata: f.metadata, Logger: logger, Metrics: prometheus.NewRegistry(),
+			AcceptsConnections: func() bool { return !server.isAtConnectionLimit.Load() },
+			IsCongested:        server.isCongested.Load,
+			GetNetworkDelay:    func() time.Duration { return time.Duration(server.networkDelay.Load()) },
+		})
+		server.Agent = started
+		server.stopAgent = peertest.StartService(f.t, func(ctx context.Context) error { return started.Run(ctx, server, server) })
+	}
 	listener := network.Listen(directory.HTTPProtocol)
 	peertest.StartService(f.t, func(ctx context.Context) error {
 		return httpserver.Serve(ctx, listener, directory.NewForwardedHandler(server), httpserver.Options{Logger: logger})
 	})
-	peertest.StartService(f.t, func(ctx context.Context) error { return server.Run(ctx, server, server) })
+	server.startAgent(member.BootID)
 	f.servers[member.ID] = server
 }
 

@@ -25,6 +25,7 @@ const commandQueueSize = 1024
 // session is the report stream of one server. Service.mutex guards its state.
 type session struct {
 	commands   chan *directorypb.Command
+	bootID     cluster.BootID
 	reportedAt time.Time
 	// silentRoundCount is the number of planning rounds since reportedAt.
 	silentRoundCount int
@@ -38,15 +39,14 @@ func (s *session) isReporting(now time.Time) bool {
 
 // announceFormerViewers tells a server that has restarted since previous, which may be nil, what its
 // viewers need. Its own record of that is lost with its disk. Without previous, it had none unless this node's uptime is too short to tell.
-func (s *session) announceFormerViewers(previous *session, load placement.ServerLoad, uptime time.Duration) {
+// A session of the same process says nothing about its predecessor.
+func (s *session) announceFormerViewers(previous *session, uptime time.Duration) {
 	var formerBps int64
 	switch {
-	case previous == nil && uptime < token.Lifetime:
+	case previous == nil && uptime < token.Lifetime, previous != nil && previous.bootID == s.bootID:
 		return
-	case previous != nil && load.AdmittedCount < previous.load.AdmittedCount:
+	case previous != nil:
 		formerBps = previous.load.ViewerBps
-	case previous != nil && previous.load.AdmittedCount > 0: // It is the same process.
-		return
 	}
 	select {
 	case s.commands <- &directorypb.Command{FormerViewerBps: &formerBps}:
@@ -77,7 +77,9 @@ func (r *rpcServer) ExchangeReports(stream directorypb.Directory_ExchangeReports
 		if err != nil {
 			return err
 		}
-		server = cluster.NodeID(message.Server)
+		if server == "" { // No other goroutine reads bootID before the first applyReport.
+			server, current.bootID = cluster.NodeID(message.Server), cluster.BootID(message.BootId)
+		}
 		if !r.applyReport(current, wire.DecodeReport(message)) {
 			return status.Errorf(codes.Aborted, "report session of server %q has expired or was replaced", server)
 		}
@@ -121,7 +123,7 @@ func (s *Service) applyReport(current *session, report *placement.ServerReport) 
 	now := time.Now()
 	s.refreshRoster(now)
 	if report.Complete {
-		current.announceFormerViewers(cmp.Or(s.sessions[report.Server], s.formerSessions[report.Server]), report.Load, now.Sub(s.startedAt))
+		current.announceFormerViewers(cmp.Or(s.sessions[report.Server], s.formerSessions[report.Server]), now.Sub(s.startedAt))
 		s.sessions[report.Server] = current
 	} else if s.sessions[report.Server] != current {
 		return false
@@ -165,7 +167,8 @@ func (s *Service) expireSessions(now time.Time) {
 
 // removeSession requires s.mutex.
 func (s *Service) removeSession(now time.Time, server cluster.NodeID) {
-	s.formerSessions[server] = &session{reportedAt: s.sessions[server].reportedAt, load: s.sessions[server].load}
+	removed := s.sessions[server]
+	s.formerSessions[server] = &session{bootID: removed.bootID, reportedAt: removed.reportedAt, load: removed.load}
 	delete(s.sessions, server)
 	s.options.Policy.RemoveServer(now, server)
 }

@@ -198,7 +198,11 @@ func (r *reporter) sendReports(ctx context.Context, session directorypb.Director
 			continue
 		}
 		if newest := r.newestSample.Load(); newest != sent {
-			if session.Send(newest.getReport(sent)) != nil {
+			report := newest.getReport(sent)
+			if report.Complete {
+				report.BootId = uint64(r.options.Self.BootID)
+			}
+			if session.Send(report) != nil {
 				return // Recv reports the same failure.
 			}
 			sent = newest

@@ -71,7 +71,7 @@ func applyChanges(replicas map[string]*placement.ReplicaReport, changes *placeme
 	return replicas
 }
 
-// getReport returns the changes from sent to s, or a complete report if sent is nil. The caller must not modify it.
+// getReport returns the changes from sent to s, or a complete report if sent is nil. The caller may modify only a complete one.
 func (s *sample) getReport(sent *sample) *directorypb.ServerReport {
 	if sent != nil && sent.index+1 == s.index {
 		return s.changes

@@ -28,8 +28,10 @@ type ServerReport struct {
 	Complete       bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	Replicas       []*ReplicaReport       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	RemovedStreams []string               `protobuf:"bytes,5,rep,name=removed_streams,json=removedStreams,proto3" json:"removed_streams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a complete report: the cluster.BootID of the server's process.
+	BootId        uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -95,6 +97,13 @@ func (x *ServerReport) GetRemovedStreams() []string {
 		return x.RemovedStreams
 	}
 	return nil
+}
+
+func (x *ServerReport) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 type ServerLoad struct {
@@ -1594,13 +1603,14 @@ var File_internal_placement_directory_directorypb_directory_proto protoreflect.F
 
 const file_internal_placement_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"8internal/placement/directory/directorypb/directory.proto\x12\x11bitlark.directory\"\xdc\x01\n" +
+	"8internal/placement/directory/directorypb/directory.proto\x12\x11bitlark.directory\"\xf5\x01\n" +
 	"\fServerReport\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x121\n" +
 	"\x04load\x18\x02 \x01(\v2\x1d.bitlark.directory.ServerLoadR\x04load\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12<\n" +
 	"\breplicas\x18\x04 \x03(\v2 .bitlark.directory.ReplicaReportR\breplicas\x12'\n" +
-	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\"\x99\x03\n" +
+	"\x0fremoved_streams\x18\x05 \x03(\tR\x0eremovedStreams\x12\x17\n" +
+	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\"\x99\x03\n" +
 	"\n" +
 	"ServerLoad\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
