@@ -118,7 +118,11 @@ func (s ingressStream) checkCompleteBroadcast(encoder *externalProgram, expected
 	if !slices.Equal(actualFrames, expectedFrames) || discontinuityCount != 0 {
 		s.t.Fatalf("stream %s has %d frames and %d discontinuities, expected the source's %d frames and none", s.name, len(actualFrames), discontinuityCount, len(expectedFrames))
 	}
-	if samples := mediatest.RunFFmpeg(s.t, bodies[0], "-v", "error", "-i", "-", "-ac", "1", "-ar", "8000", "-f", "u8", "-"); len(samples) < 8000 {
-		s.t.Errorf("first segment has %d audio samples, expected at least a second of 8000", len(samples))
+	// The first segment lasts 1 s instead of 2 s if the ingress has waited about 1 s for the cluster to open the broadcast.
+	const sampleRate = 8000
+	expectedCount := len(mediatest.DecodeFrames(s.t, bodies[0])) * sampleRate / mediatest.FrameRate / 2
+	samples := mediatest.RunFFmpeg(s.t, bodies[0], "-v", "error", "-i", "-", "-ac", "1", "-ar", fmt.Sprint(sampleRate), "-f", "u8", "-")
+	if len(samples) < expectedCount {
+		s.t.Errorf("first segment has %d audio samples, expected at least %d, which is half of its duration", len(samples), expectedCount)
 	}
 }
