@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -191,6 +192,15 @@ func TestPartitionedHolderOfAnOpenSegmentReusesNoNumberAfterARollback(t *testing
 	}
 }
 
+// rejectOtherViolation fails t for any violation but the known issue: part 1 of segment 2, which the lost epoch has closed without it.
+func (sim *simulation) rejectOtherViolation(t *testing.T) {
+	t.Helper()
+	expected := regexp.MustCompile(`^two contents: \S+ exposes part \{2 1\} as "[^"]+", which is not of that segment$`)
+	if sim.violation != nil && !expected.MatchString(sim.violation.Error()) {
+		t.Fatalf("violation = %v, expected none or a match of %s", sim.violation, expected)
+	}
+}
+
 // The publisher has given up on the last part, which arrives nevertheless.
 func TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart(t *testing.T) {
 	var lostNumber uint64
@@ -199,6 +209,7 @@ func TestSegmentThatALostEpochHasClosedEarlyGetsNoFurtherPart(t *testing.T) {
 		t.Fatalf("lost number = %d, expected 3", lostNumber)
 	}
 	actual := sim.saveAtOwner(newPartRequest(1, 1, true))
+	sim.rejectOtherViolation(t)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if actual == 2 || sim.violation != nil {
 			t.Errorf("the part has number %d and the violation %v, expected a refusal", actual, sim.violation)
@@ -213,6 +224,7 @@ func TestSegmentThatALostEpochHasClosedEarlyGetsNoPartThatWasInFlight(t *testing
 	if lostNumber != 3 {
 		t.Fatalf("lost number = %d, expected 3", lostNumber)
 	}
+	sim.rejectOtherViolation(t)
 	knownissue.ExpectFailure(t, func(t testing.TB) {
 		if sim.violation != nil {
 			t.Errorf("violation = %v, expected none", sim.violation)
