@@ -176,11 +176,8 @@ func (s *Session) getReleaseAge(proofAge time.Duration) (releaseAge time.Duratio
 	if isPartitioned && !s.hasSlot {
 		return timeouts.MaxFirstProofAge, false
 	}
-	minAge := timeouts.MinEvacuationAge
-	if isPartitioned {
-		minAge = timeouts.MaxFirstProofAge
-	}
-	evacuationAge := minAge + time.Duration(s.claims.ViewerID%uint64(timeouts.MaxProofAge-minAge))
+	minAge, spread := timeouts.GetEvacuationWindow(isPartitioned)
+	evacuationAge := minAge + time.Duration(s.claims.ViewerID%uint64(spread))
 	if proofAge < evacuationAge || isPartitioned || s.service.options.Router.IsIsolated() {
 		return evacuationAge, false
 	}

@@ -42,3 +42,13 @@ func ComputeSourceAnswerTimeout(roundTrip time.Duration, isConnected bool) time.
 	}
 	return SourceAnswerMargin + 9*roundTrip/2
 }
+
+// GetEvacuationWindow returns the proof ages [minAge, minAge + spread) over which a server releases its admitted viewers
+// evenly. isPartitioned is true if the server has detected its own partition.
+func GetEvacuationWindow(isPartitioned bool) (minAge, spread time.Duration) {
+	minAge = MinEvacuationAge
+	if isPartitioned {
+		minAge = MaxFirstProofAge
+	}
+	return minAge, MaxProofAge - minAge
+}

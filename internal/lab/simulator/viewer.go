@@ -163,12 +163,9 @@ func (v *viewer) loseServer(at, polledAt time.Duration, state nodeState, standby
 		if target.state == nodeIsolated {
 			target = cmp.Or(findFarStandby(standbys, lost.region), target)
 		}
-		minAge := timeouts.MaxFirstProofAge
-		if target.region != lost.region && len(v.region.simulation.regions) == 2 {
-			minAge = timeouts.MinEvacuationAge
-		}
-		releaseAge := minAge + v.region.drawDuration(timeouts.MaxProofAge-minAge)
-		poll.reportRedirect(v.region, at+releaseAge, target, 0)
+		isPartitioned := target.region == lost.region || len(v.region.simulation.regions) != 2
+		minAge, spread := timeouts.GetEvacuationWindow(isPartitioned)
+		poll.reportRedirect(v.region, at+minAge+v.region.drawDuration(spread), target, 0)
 	default:
 		v.advanceJoin(at)
 	}
