@@ -23,8 +23,9 @@ func (v *validator) validateAccess() {
 	calls := map[string][]*history.AccessEvent{}
 	for _, e := range v.AccessEvents {
 		if e.Kind == history.KindAdminCall {
+			isExpected := isConfirmed(e) || e.Canceled || isVersionLookup(e, calls[e.Stream])
+			v.checkExcusable(isExpected, v.hasFault(e.StartedAt, e.FinishedAt), "access/call-unconfirmed", &e.Exchange, "no node is failing")
 			calls[e.Stream] = append(calls[e.Stream], e)
-			v.checkExcusable(isConfirmed(e) || e.Canceled, v.hasFault(e.StartedAt, e.FinishedAt), "access/call-unconfirmed", &e.Exchange, "no node is failing")
 		}
 	}
 	// routeProbes has a successful probe of each route, or else any.
@@ -80,6 +81,13 @@ func (v *validator) validatePlaybackProbe(e *history.AccessEvent, calls []*histo
 
 func isConfirmed(call *history.AccessEvent) bool {
 	return call.HasStatus(http.StatusOK, http.StatusCreated, http.StatusNoContent)
+}
+
+// isVersionLookup reports whether call is the documented 428 of {"private": false} without Bitlark-If-Version.
+// The call that follows a 428 has that header, so it must not get another.
+func isVersionLookup(call *history.AccessEvent, earlierCalls []*history.AccessEvent) bool {
+	hasVersion := len(earlierCalls) > 0 && earlierCalls[len(earlierCalls)-1].HasStatus(http.StatusPreconditionRequired)
+	return call.Route == history.RoutePublic && !hasVersion && call.HasStatus(http.StatusPreconditionRequired) && call.Problem == "version-required"
 }
 
 // findConfirmation returns the end of the first confirmed call with one of the routes.

@@ -31,6 +31,11 @@ func (f *accessFixture) addCall(route string, status int, finishedAt float64) *a
 	return f
 }
 
+func (f *accessFixture) addVersionRefusal(route string, finishedAt float64) *accessFixture {
+	f.addEvent(history.KindAdminCall, route, 428, finishedAt).Problem = "version-required"
+	return f
+}
+
 func (f *accessFixture) addFeed(types ...string) {
 	for _, eventType := range types {
 		f.FeedEvents = append(f.FeedEvents, history.FeedEvent{ID: fmt.Sprint(len(f.FeedEvents) % len(types)), Type: eventType, Stream: "show"})
@@ -62,11 +67,22 @@ func TestEachCheckOfAccessFindsItsViolation(t *testing.T) {
 			f.privateCall.Status = 503
 			f.addProbe(none, 200, 17)
 		}},
-		"unconfirmed":    {"access/call-unconfirmed", func(f *accessFixture) { f.privateCall.Status = 503 }},
-		"signed refused": {"access/signed-refused", func(f *accessFixture) { f.addProbe(valid, 403, 17) }},
-		"never private":  {"access/public-refused", func(f *accessFixture) { f.addProbe(none, 403, 5) }},
-		"still private":  {"access/public-refused", func(f *accessFixture) { f.addCall(history.RoutePublic, 204, 20).addProbe(none, 403, 27) }},
-		"takedown":       {"access/takedown-served", func(f *accessFixture) { f.addCall(history.RouteTakedown, 204, 20).addProbe(valid, 200, 26.2) }},
+		"428 without a version": {"", func(f *accessFixture) {
+			f.addVersionRefusal(history.RoutePublic, 20).addCall(history.RoutePublic, 204, 20.1)
+		}},
+		"428 with a version": {"access/call-unconfirmed", func(f *accessFixture) {
+			f.addVersionRefusal(history.RoutePublic, 20).addVersionRefusal(history.RoutePublic, 20.1).addCall(history.RoutePublic, 204, 21)
+		}},
+		"409 with the version of the 428": {"access/call-unconfirmed", func(f *accessFixture) {
+			f.addVersionRefusal(history.RoutePublic, 20).addCall(history.RoutePublic, 409, 20.1)
+		}},
+		"428 of another route":    {"access/call-unconfirmed", func(f *accessFixture) { f.addVersionRefusal(history.RouteTakedown, 20) }},
+		"428 without its problem": {"access/call-unconfirmed", func(f *accessFixture) { f.addCall(history.RoutePublic, 428, 20) }},
+		"unconfirmed":             {"access/call-unconfirmed", func(f *accessFixture) { f.privateCall.Status = 503 }},
+		"signed refused":          {"access/signed-refused", func(f *accessFixture) { f.addProbe(valid, 403, 17) }},
+		"never private":           {"access/public-refused", func(f *accessFixture) { f.addProbe(none, 403, 5) }},
+		"still private":           {"access/public-refused", func(f *accessFixture) { f.addCall(history.RoutePublic, 204, 20).addProbe(none, 403, 27) }},
+		"takedown":                {"access/takedown-served", func(f *accessFixture) { f.addCall(history.RouteTakedown, 204, 20).addProbe(valid, 200, 26.2) }},
 		"events": {"", func(f *accessFixture) {
 			f.addCall(history.RouteTakedown, 204, 20).addFeed("broadcast.started", "broadcast.ended", "stream.taken_down")
 		}},
