@@ -22,6 +22,8 @@ type freshnessValidator struct {
 	redirect *history.Exchange
 	// isResuming is true from the crash or pause of the viewer's server to its next complete response.
 	isResuming bool
+	// rejoin is the last 204 of a repeated join at the start of a broadcast. While it equals served, the next body is a first body.
+	rejoin *history.Exchange
 }
 
 func (v *validator) validateFreshness(exchanges []*history.Exchange) {
@@ -85,6 +87,7 @@ func (f *freshnessValidator) validateOutcome(index int) {
 	case http.StatusOK:
 		f.validateBody(index)
 	case http.StatusNoContent:
+		f.trackRejoin(e)
 		if f.checkLag(e, e.FinishedAt); f.position > 0 {
 			f.checkResponseAge(e, f.position)
 			f.served, f.isResuming = e, false
@@ -104,10 +107,39 @@ func (f *freshnessValidator) validateOutcome(index int) {
 	}
 }
 
+// trackRejoin handles the 204 of a viewer that joins again after a refusal or redirect, and has had only incomplete bodies.
+// If a later broadcast than theirs has begun, the viewer is owed nothing of the earlier ones, like any other join.
+func (f *freshnessValidator) trackRejoin(e *history.Exchange) {
+	switch {
+	case e.After > 0 || f.position == 0:
+	case f.served == nil:
+		if lastNumber := f.findPreviousBroadcastEnd(e.Stream, e.HeadersAt); lastNumber >= f.position {
+			f.rejoin, f.position = e, lastNumber
+		}
+	case f.served == f.rejoin:
+		f.rejoin = e
+	}
+}
+
+// findPreviousBroadcastEnd returns the last number before the newest broadcast whose uploads had begun at the instant, or 0.
+func (v *validator) findPreviousBroadcastEnd(stream string, instant time.Duration) uint64 {
+	segments := v.segments[stream]
+	for index := len(segments) - 1; index > 0; index-- {
+		last, first := segments[index-1], segments[index]
+		if startsBroadcast(last, first) && slices.ContainsFunc(v.Exchanges, func(e *history.Exchange) bool {
+			return e.Kind == history.KindUpload && e.Stream == stream && e.Broadcast == first.upload.Broadcast && e.StartedAt <= instant
+		}) {
+			return last.number
+		}
+	}
+	return 0
+}
+
 func (f *freshnessValidator) validateBody(index int) {
 	e := f.exchanges[index]
 	f.checkResponseAge(e, e.Number)
-	if f.served == nil { // A first body has the deadline of its successor.
+	if f.served == nil || f.served == f.rejoin { // A first body has the deadline of its successor.
+		f.checkLag(e, e.HeadersAt)
 		f.served, f.position, f.isResuming = e, e.Number, f.isInterruptedByFault(e)
 	} else if e.Gap != "" && f.isMarkerValid(index) {
 		f.checkLag(e, e.HeadersAt)

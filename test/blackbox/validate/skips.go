@@ -66,9 +66,9 @@ func (v *validator) validateSkip(exchanges []*history.Exchange, successor *segme
 		return v.isNodeFailing(other.Node, previous.StartedAt, e.FinishedAt) ||
 			other.Status/100 == 2 && v.hasUpstreamFault(e.Stream, other.Node, previous.StartedAt, e.FinishedAt)
 	})
-	// An outage between two saves makes the numbering jump, which skips no segment.
-	isNumberJump := successor.number == e.Number
-	isExcused = isExcused || isNumberJump && v.hasOutage(e.Stream, v.findSegment(e.Stream, previous.Number).availableAt, successor.availableAt)
+	// An outage between two saves, or an earlier cold start of etcd, makes the numbering jump, which skips no segment.
+	last, isNumberJump := v.findSegment(e.Stream, previous.Number), successor.number == e.Number
+	isExcused = isExcused || isNumberJump && (v.hasOutage(e.Stream, last.availableAt, successor.availableAt) || v.isColdStartJump(last, successor))
 	isConsecutive := e.Number == previous.Number+1
 	isPrompt := measureIdleTime(exchanges, 0, e.StartedAt) < roundTripAllowance
 	switch {
@@ -77,6 +77,21 @@ func (v *validator) validateSkip(exchanges []*history.Exchange, successor *segme
 	case e.LinkRatio == 0 && isPrompt && replayedAge <= maxBacklog && v.isServerIdle(e.Node, e.FinishedAt):
 		v.checkExcusable(isConsecutive, isExcused, "order/backlog-skipped", e, "an idle server skipped number %d on an unlimited link", successor.number)
 	}
+}
+
+// isColdStartJump reports whether successor starts a broadcast with the jump of docs/design/ingest.md#when-etcd-loses-data:
+// read as Unix microseconds, its number is an instant in a fault of etcd before its save, and that of last precedes the fault.
+func (v *validator) isColdStartJump(last, successor *segment) bool {
+	coldStartAt := time.UnixMicro(int64(successor.number)).Sub(v.StartTime)
+	faults := v.listFaults(coldStartAt, coldStartAt, history.ScopeTransparent, history.ScopeHolders, history.ScopeCluster)
+	return startsBroadcast(last, successor) && coldStartAt <= successor.availableAt && slices.ContainsFunc(faults, func(fault history.Fault) bool {
+		return fault.HasEtcdMember && int64(last.number) < fault.StartTime.UnixMicro()
+	})
+}
+
+// startsBroadcast reports whether successor belongs to another broadcast than last, the segment before it.
+func startsBroadcast(last, successor *segment) bool {
+	return last.upload != nil && successor.upload != nil && last.upload.Broadcast != successor.upload.Broadcast
 }
 
 func (v *validator) isServerIdle(server string, instant time.Duration) bool {
