@@ -263,6 +263,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-expired-segments-repaired](bug-expired-segments-repaired.md): After both holders had restarted, expired segments counted as missing
 - [bug-external-etcd-behind-a-proxy](bug-external-etcd-behind-a-proxy.md): A proxy hid the start of an external etcd
 - [bug-failed-sync-counted-as-copy](bug-failed-sync-counted-as-copy.md): A record whose sync had failed counted as a copy
+- [bug-false-alarms-of-the-black-box-check](bug-false-alarms-of-the-black-box-check.md): The black-box check reported three kinds of false violation
 - [bug-false-answers-without-credit](bug-false-answers-without-credit.md): A viewer without repeat credit got a false 410 or 204
 - [bug-fetch-answer-after-its-bound](bug-fetch-answer-after-its-bound.md): A fetch's 503 came just after the documented 2.5 s
 - [bug-fetch-starved-by-repair](bug-fetch-starved-by-repair.md): After one crash, a fetch got 503 until its segment had expired

@@ -46,6 +46,7 @@ Deliveries follow another delivery. Stock resumes are late ones after a server's
 | Sum | 420,725 | 140,525 | 61 | **19** | 2,634 | 14 | |
 
 Five of the six runs exit with 1. The traces suggest three errors of the checker. None is a listed known issue, and the checker is unchanged.
+They were [confirmed and corrected later](bug-false-alarms-of-the-black-box-check.md).
 
 | Seeds | Count | Check | Trace |
 |---|---|---|---|

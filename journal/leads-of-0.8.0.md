@@ -55,8 +55,7 @@ None of these was run.
 
 ## Limits of the tests
 
-- The expected failure `TestSegmentThatALostEpochHasClosedEarlyGetsNoPartThatWasInFlight` accepts any violation of the simulation, not only two contents.
-- The simulator has its own copy of the rule of `getReleaseAge`, so `TestViewersOfACutOffRegionResumeInTime` does not notice a change to that function alone.
+- The simulator shares the release ages (`timeouts.GetEvacuationWindow`), but not the conditions under which `getReleaseAge` applies them.
 - `TestFileAtAnotherServerIsSavedInTime` covers the delay behind a run without `init.mp4` only after a crash.
 - The ownership simulation's uploads last at most 1 s, so it hardly reaches the silence timeout of long segments.
 
@@ -65,4 +64,4 @@ None of these was run.
 These came last, and have no test in CI.
 
 - A server that forwards an ffmpeg run without `Bitlark-Bitrate` reserves `max-bitrate-mbps` for it. A nearly full one without CPU time started 3 of 9 small runs, against 5 before 861526b3.
-- [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, untraced drops and unanswered fetches on a nearly full cluster, and three probable errors of `test/blackbox`, which make it exit 1.
+- [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, and untraced drops and unanswered fetches on a nearly full cluster.
