@@ -35,10 +35,17 @@ func TestEntryServersPackSingleViewersAndHostARaid(t *testing.T) {
 	var list api.EntryList
 	for _, role := range []cluster.Role{cluster.RoleDirectory, cluster.RoleServer} {
 		node := c.ListNodes(role, "region-0")[0]
-		_, body := fetchURL(t, node.URL+api.PathEntryList)
-		if err := json.Unmarshal([]byte(body), &list); err != nil || len(list.Servers) < 5 || list.Servers[3].Region != node.Region || list.Servers[4].Region == node.Region {
-			t.Fatalf("entry list of %s = %s (%v), expected the four servers of its region and then others", node.ID, body, err)
-		}
+		// A directory node that is ready before that of region-1 has registered gets its first summary later.
+		testwait.WaitUntil(t, progressTimeout, func() error {
+			_, body := fetchURL(t, node.URL+api.PathEntryList)
+			if err := json.Unmarshal([]byte(body), &list); err != nil || len(list.Servers) < 4 || list.Servers[3].Region != node.Region {
+				t.Fatalf("entry list of %s = %s (%v), expected the four servers of its region first", node.ID, body, err)
+			}
+			if len(list.Servers) < 5 || list.Servers[4].Region == node.Region {
+				return fmt.Errorf("entry list of %s = %s, expected the four servers of its region and then others", node.ID, body)
+			}
+			return nil
+		})
 		if response, _ := fetchURL(t, node.URL+"/watch/chess"); response.StatusCode != http.StatusOK {
 			t.Errorf("watch page of %s = %s, expected 200", node.ID, response.Status)
 		}
