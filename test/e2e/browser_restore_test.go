@@ -56,7 +56,8 @@ func TestBrowserPlayersDoNotHangAtTheJumpOfARestore(t *testing.T) {
 	page := openBrowserPlayer(t, pageBrowser, c.DirectoryURLs[0]+"/watch/show")
 	stock := openBrowserPlayer(t, stockBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/index.m3u8"))
 	rewinding := openBrowserPlayer(t, rewindBrowser, serveStockPlayer(t, c.DirectoryURLs[0]+"/hls/show/rewind.m3u8"))
-	page.waitForText("#status", "Live")
+	// The status is "Live" only during the last segment, which can end while the other windows open.
+	runInWindow(page.browserWindow, chromedp.Poll[bool](`document.querySelector("video").currentTime > 0`))
 	page.runScript(holdRequestsScript)
 	runInWindow(page.browserWindow, chromedp.Poll[bool](`heldReloads.length > 0`))
 	for _, player := range []browserPlayer{stock, rewinding} {
