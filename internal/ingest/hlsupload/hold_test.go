@@ -105,6 +105,7 @@ func TestExpiredFileDoesNotExtendTheDeadlinesOfOtherFiles(t *testing.T) {
 		}
 		lastSentAt := time.Now()
 		requests.Wait()
+		synctest.Wait() // A file's goroutine ends after its response, and WaitForFiles would add a poll interval for it.
 		if server.WaitForFiles(t.Context()); time.Since(lastSentAt) > saveTimeout {
 			t.Errorf("the attempts ended %v after the last file, expected at most saveTimeout = %v", time.Since(lastSentAt), saveTimeout)
 		}
