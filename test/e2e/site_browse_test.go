@@ -134,6 +134,14 @@ func TestExampleSiteListsStreamsAndShowsGoLiveNotices(t *testing.T) {
 			startViewer(t, c.DirectoryURLs, stream, "")
 		}
 	}
+	testwait.WaitUntil(t, progressTimeout, func() error { // The site shows a notice for each start that reaches the feed later.
+		page, err := c.Admin.ListEvents(t.Context(), "")
+		starts := slices.DeleteFunc(page.Events, func(event client.Event) bool { return event.Type != client.EventBroadcastStarted })
+		if len(starts) != 3 {
+			return errors.Join(err, fmt.Errorf("starts in the feed = %+v, expected 3", starts))
+		}
+		return nil
+	})
 	address := c.AllocateAddress()
 	site, err := subprocess.StartProcess([]string{
 		sitePath, "-listen=" + address, "-url=" + c.DirectoryURLs[0], "-token-file=" + devcluster.GetReadTokenPath(c.DataDirectory), "-page-size=2",
