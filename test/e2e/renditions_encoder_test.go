@@ -38,15 +38,28 @@ func (s ingressStream) checkRenditions(encoder *externalProgram, sourceFrames []
 			}
 		}
 	}
-	if health := s.c.RunCommand("streams", s.name); frameCount != len(sourceFrames) || strings.Contains(health, "Error") || strings.Count(health, " 0 gaps") != len(names) {
+	if health := s.readHealth(); frameCount != len(sourceFrames) || strings.Contains(health, "Error") || strings.Count(health, " 0 gaps") != len(names) {
 		s.t.Errorf("%s has %d frames, expected %d and a health without errors:\n%s", names[1], frameCount, len(sourceFrames), health)
 	}
+}
+
+// readHealth repeats only the 503 for a stream that is not live while etcd has not confirmed that state.
+func (s ingressStream) readHealth() (health string) {
+	s.t.Helper()
+	testwait.WaitUntil(s.t, progressTimeout, func() error {
+		output, err := s.c.NewCommand("streams", s.name).CombinedOutput()
+		if health = string(output); err != nil && !strings.Contains(health, "cannot tell whether stream") {
+			s.t.Fatalf("bitlark streams %s: %v\n%s", s.name, err, health)
+		}
+		return err
+	})
+	return health
 }
 
 func (s ingressStream) waitForHealth(expected string) {
 	s.t.Helper()
 	testwait.WaitUntil(s.t, progressTimeout, func() error {
-		if health := s.c.RunCommand("streams", s.name); !strings.Contains(health, expected) {
+		if health := s.readHealth(); !strings.Contains(health, expected) {
 			return fmt.Errorf("health = %s, expected %q", health, expected)
 		}
 		return nil
