@@ -130,10 +130,12 @@
 //   - Over 75% of a region's replicas are stale for 0.6 s, or for 10 s after a node's start: The region is degraded:
 //     it offers no capacity and spills its viewers.
 //   - A directory node hears no server: It sends no summary. If it hears no region either, it redirects to directory
-//     nodes of the two nearest, as a full region without summaries does.
+//     nodes of the two nearest, as a full region without summaries does. If that node hears nothing either, or none
+//     exists, a viewer returns to its token's server, unless that has no lease or the request has hops=3.
 //   - A directory node is down or paused: Servers ask the next one after 60 ms.
 //   - All of a region's directory nodes are down: Its servers ask the two nearest regions, and then etcd. They keep
-//     their viewers, and serve those that enter at them.
+//     their viewers, and serve those that enter at them. Once the heartbeats have stopped, they read etcd at the same
+//     time, and make no lookup for a resume.
 //
 // The servers of a region that is cut off from two or more others send their viewers to standbys (package delivery).
 // Otherwise, a degraded region that hears no other for 1.5 s is isolated. Its servers give up each viewer at a proof

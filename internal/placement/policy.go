@@ -120,6 +120,8 @@ type Decision struct {
 	LacksCapacity bool
 	// HasRoomInRegion is true with LacksCapacity if the viewer's region is another one, which has ample capacity.
 	HasRoomInRegion bool
+	// LacksReports is true for a refusal by a node that has neither a usable server nor a summary, and so may be cut off.
+	LacksReports bool
 	// HasReplica is true if Target is known to have the stream, or gets it by Commands.
 	HasReplica bool
 	// Commands are sent at once, so a replica starts while the redirect is in flight.

@@ -135,8 +135,9 @@ func (l *lookup) chooseTarget() Decision {
 		decision.Target = l.drawNode(l.listFallbackDirectories())
 	}
 	if decision.Target == "" && l.Kind == ViewerDisplaced {
-		return l.routeDisplacedWithoutCapacity(hasSummary)
+		decision = l.routeDisplacedWithoutCapacity(hasSummary)
 	}
+	decision.LacksReports = decision.Target == "" && !hasSummary && !l.hasUsableServer()
 	return decision
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
@@ -91,10 +92,14 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 	route.IsPlayer = request.Pattern == api.RouteHLSEntry
 	decision, refusalDelay := s.routeViewer(time.Now(), route)
 	target, found := s.options.Metadata.GetRoster().GetMember(decision.Target)
+	followsStale := query.Has(api.QueryStale) && query.Has(api.QueryHops)
+	if decision.LacksReports && !route.IsLastAttempt && !followsStale { // The viewer's server may run, and have its slot.
+		target, found = s.findTokenServer(request, query)
+	}
 	if !found {
 		timing.SleepFor(request.Context(), refusalDelay)
 		problemType := api.ProblemNoCapacity
-		if query.Has(api.QueryStale) && query.Has(api.QueryHops) { // The viewer still has its slot on a stale replica.
+		if followsStale { // The viewer still has its slot on a stale replica.
 			problemType = api.ProblemStaleReplica
 		}
 		return "", api.NewProblem(http.StatusServiceUnavailable, problemType,
@@ -113,6 +118,18 @@ func (s *Service) resolveLookup(request *http.Request) (string, error) {
 		return target.PublicURL + request.URL.EscapedPath(), nil
 	}
 	return target.PublicURL + request.URL.EscapedPath() + "?" + rawQuery, nil
+}
+
+// findTokenServer returns the server that the viewer's token names, if that has a lease. The token may have expired, as
+// that of an HLS player does while it has a slot.
+func (s *Service) findTokenServer(request *http.Request, query url.Values) (server cluster.Member, found bool) {
+	pathToken, _ := api.SplitTokenAndSignature(request)
+	claims, err := s.options.Signer.VerifyToken(cmp.Or(query.Get(api.QueryToken), pathToken), time.Now())
+	if errors.Is(err, token.ErrInvalid) {
+		return server, false
+	}
+	server, _ = s.options.Metadata.GetRoster().GetMember(claims.Server)
+	return server, server.Live
 }
 
 // getSelector returns the rendition that a lookup names, or "". The server validates it.
