@@ -131,7 +131,7 @@
 // The server reserves a slot on the target, for MoveLease, and then redirects the viewer: an HLS player at the start of
 // a reload, and others after one more response. The old slot stays until the target has answered, so the viewer can
 // return, up to maxReturnCount times. A target that cannot serve it sends it back, also after an answer if it has had no
-// proof since the viewer's arrival. A viewer for which no server has room stays.
+// proof since the viewer's arrival, or if a late repair has taken the reservation. A viewer for which no server has room stays.
 //
 // Except in a drain, a server starts at most maxMovesPerRound moves in each maintenanceInterval, and none while either
 // end limits handshakes.

@@ -3,6 +3,7 @@ package delivery
 import (
 	"time"
 
+	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/delivery/admission"
 )
 
@@ -19,6 +20,9 @@ func (s *Service) evictViewers(now time.Time) {
 				}
 				candidate.applyUpdate(func(evicted *slot) {
 					if !needsTarget || evicted.lease.GetState(now) == admission.LeaseMoveReady {
+						if evicted.formerServer != "" { // The source of its planned move still has a slot.
+							table.forwards[evicted.viewerID] = forward{target: evicted.formerServer, expiresAt: now.Add(token.Lifetime)}
+						}
 						table.removeSlot(evicted)
 						s.metrics.evictedSlots.Inc()
 					}

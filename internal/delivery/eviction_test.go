@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/egress"
 	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
@@ -174,4 +175,50 @@ func TestWindowFetchesGetWhatARepairDoesNotNeed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// evictAllViewers makes a repair that needs the whole link of server late.
+func (f *fixture) evictAllViewers(server *testServer) {
+	now := time.Now()
+	server.slots.updateBudget(func(budget *admission.Budget) {
+		sample := admission.RepairSample{RequiredBps: fullLinkBps, IsWaiting: true}
+		budget.ObserveRepair(now.Add(-time.Minute), admission.RepairSample{})
+		budget.ObserveRepair(now, sample)
+		server.evictViewers(now)
+	})
+	server.requiredRepairBps.Store(fullLinkBps)
+}
+
+func TestViewerReturnsFromAMoveTargetThatHasEvictedItsReservation(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, location := f.startMoveToB()
+		f.setRouteTarget("")
+		f.evictAllViewers(f.servers["b"])
+		f.expectViewerCounts(1, 0, 0)
+		f.saveSegment(testStream, testBitrateBps)
+		link := f.expectSegment(f.expectStatus(location, http.StatusTemporaryRedirect).next, 2, "").next
+		f.expectStatus(link, http.StatusNoContent)
+		f.expectViewerCounts(1, 0, 0)
+	})
+}
+
+func TestPlayerReturnsFromAMoveTargetThatHasEvictedItsReservation(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		signed := f.signPlayerToken("a")
+		f.sendPlayerRequest("a", signed, 0)
+		f.setRouteTarget("b")
+		go func() { _ = f.servers["a"].DrainViewers(t.Context()) }()
+		time.Sleep(time.Second)
+		move := f.sendPlayerRequest("a", signed, 0)
+		f.setRouteTarget("")
+		f.evictAllViewers(f.servers["b"])
+		forward := f.sendPlayerRequest("b", move.Token, 0)
+		if forward == nil || forward.Target.ID != "a" || forward.Moved {
+			t.Fatalf("response of the target = %+v, expected a counted redirect to a", forward)
+		}
+		if redirect := f.sendPlayerRequest("a", forward.Token, forward.Hops); redirect != nil {
+			t.Errorf("response of the source = %+v, expected no redirect", redirect)
+		}
+		f.expectViewerCounts(1, 0, 0)
+	})
 }
