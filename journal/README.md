@@ -246,6 +246,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-drain-waits-for-a-removed-holder](bug-drain-waits-for-a-removed-holder.md): A drain waited for a holder that a restore had removed
 - [bug-drain-waits-for-taken-down-segments](bug-drain-waits-for-taken-down-segments.md): Taken-down segments blocked a drain while a restore awaited any server
 - [bug-dropped-video-raises-part-target](bug-dropped-video-raises-part-target.md): Dropped video raised `PART-TARGET`
+- [bug-drops-on-a-nearly-full-cluster](bug-drops-on-a-nearly-full-cluster.md): Drops and unanswered fetches on a nearly full cluster without a region
 - [bug-duplicates-without-a-voter](bug-duplicates-without-a-voter.md): Duplicates of both holders gave two owners while the third server was down
 - [bug-election-extends-restore-wait](bug-election-extends-restore-wait.md): Each election in etcd restarted the wait after a restore
 - [bug-ended-broadcast-revived](bug-ended-broadcast-revived.md): An ended broadcast was live again
@@ -384,6 +385,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
 - [bug-players-late-after-a-backlog](bug-players-late-after-a-backlog.md): HLS players of a full server stayed late after a stall
 - [bug-players-stop-at-a-jump](bug-players-stop-at-a-jump.md): `playbin3` stopped, and Shaka Player paused, at a jump of the media sequence numbers
+- [bug-playlist-after-a-new-default-rendition](bug-playlist-after-a-new-default-rendition.md): A playlist fails when its rendition becomes the default one after a restart
 - [bug-previous-voters-stay](bug-previous-voters-stay.md): A change of voters never ended
 - [bug-private-stream-plays-unsigned](bug-private-stream-plays-unsigned.md): A private stream played without a signature
 - [bug-probe-replay-exhausts-memory](bug-probe-replay-exhausts-memory.md): 8 MB from one broadcaster crashed the ingress
@@ -401,6 +403,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-recorder-omits-segments](bug-recorder-omits-segments.md): The recorder omitted segments, and exited with 0
 - [bug-recorder-stops-after-a-moved-recording](bug-recorder-stops-after-a-moved-recording.md): A recorder stored no later broadcast once its newest recording was moved or deleted
 - [bug-refusal-hides-takedown](bug-refusal-hides-takedown.md): A refusal hid a takedown
+- [bug-refusals-with-cut-off-directory-nodes](bug-refusals-with-cut-off-directory-nodes.md): Admitted viewers were refused while all directory nodes were cut off
 - [bug-refused-upload-starts-broadcast](bug-refused-upload-starts-broadcast.md): A first upload that got 401 left an empty live broadcast
 - [bug-region-release](bug-region-release.md): A partitioned region released all of its viewers at once
 - [bug-rejected-encoders-leak-connections](bug-rejected-encoders-leak-connections.md): Each rejected encoder leaked a connection to a directory node

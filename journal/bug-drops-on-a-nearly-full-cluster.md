@@ -13,7 +13,7 @@ That record no longer existed, so these traces are of new runs of the seed: nine
 
 | Kind | Trace | Promise |
 |---|---|---|
-| 503 `no-capacity` | In runs 3 and 4, all 15 followed the viewer's eviction for a late repair, by at most 4.3 s. The lost region had held copies, and one server's copies alone then declared up to 2.96 Mbit/s | Promise 5 permits it if no server has room. The logs do not show whether one had |
+| 503 `no-capacity` | In runs 3 and 4, all 15 followed the viewer's eviction for a late repair, by at most 4.3 s. The lost region had held copies, and in one case a server's copies alone then reserved 2.96 Mbit/s | Promise 5 permits it if no server has room. The logs do not show whether one had |
 | The same, after a planned move | Once in run 1, the target of a move refused a viewer, whose source served it 1 s later | **Broken, and fixed** below |
 | 503 `unavailable` for a playlist | The sixteenth of runs 3 and 4. The stream's owner had been cut off 1.3 s earlier, and no holder described the older segments within 3.5 s | An upstream fault. The promises excuse its 503, although they name only `stale-replica` |
 | 503 `unavailable` for an HLS segment | Once in run 1. The load fetched a whole segment after all of its parts. A repeat without credit is a window fetch, and the link was full. The player kept its slot, and its next parts came at once | Not broken, since it had those bytes. The manual did not say so |
@@ -29,7 +29,7 @@ Run 1 had no log of evictions, so that cause is inferred. A unit test gives the 
 If that source crashes meanwhile, a token that names the target is forwarded to it until its lease ends, as [after a move](../docs/known-issues.md#a-stock-player-stops).
 
 The case is rare: 3 of about 1,450 moves in runs 1 to 4 met a full target. So a patched build evicted reservations in every third round of maintenance, in a run of 150 s.
-Of its 302 moves, 197 were forwarded back, and the target refused none.
+Of its 298 moves, 197 were forwarded back, and none got 503 at its target.
 
 **Tests.** `TestViewerReturnsFromAMoveTargetThatHasEvictedItsReservation`, `TestPlayerReturnsFromAMoveTargetThatHasEvictedItsReservation`.
 

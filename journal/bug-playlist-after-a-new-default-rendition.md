@@ -8,10 +8,10 @@
 2. Both holders restart, and the broadcast ends.
 3. The next broadcast makes `low` the default one, and has a segment only in `high`.
 
-A playlist of `low` then ended one segment earlier, or got 503 `stale-replica`, in 7 of 7 runs. The refusals lasted as long as `low` had no new segment, which was over 18 s in one run.
+A playlist of `low` then ended one segment earlier, or got 503 `stale-replica`, in all 6 runs of a script. The refusals lasted as long as `low` had no new segment, which was over 18 s in one run.
 It stayed whole for the 2 s that were observed without the restart, without the change of the default, and with the change from `low` to `high`.
 
 **Cause,** by reading, of the missing segment: the session moves to the default replica. That has the segments of `high`, without a gap for the number that the restart has abandoned, and only the numbers that it has are read in `low`.
 The cause of the refusals is not traced. No fix was tried.
 
-**Test.** `TestPlaylistKeepsItsLastSegmentWhenItsRenditionBecomesTheDefault` is an expected failure.
+**Test.** `TestPlaylistOutlastsANewDefaultRendition` is an expected failure.

@@ -6,7 +6,7 @@
 
 | Answer | Cause | Fix |
 |---|---|---|
-| `no-capacity` from a directory node | After 3 s it had dropped every server. It redirected to another directory node, which had too, and which refused. That lasted about 3 s beyond the fault, until the servers had reconnected | A node with neither a usable server nor a summary sends the viewer to its token's server, if that has a lease. It also reads the token in an HLS path, which may have expired |
+| `no-capacity` from a directory node | After 3 s it had dropped every server. It redirected to another directory node, which had too, and which refused. That lasted at least 3 s beyond the fault | A node with neither a usable server nor a summary sends the viewer to its token's server, if that has a lease. It also reads the token in an HLS path, which may have expired |
 | `stale-replica` from a server without the stream | A resume waits 0.6 s for its replica. The entry lookup took 0.4 s, and the question for the stream's location 0.4 s more before etcd was read. So the first request always failed, also with paused directory nodes | Without heartbeats, a resume makes no entry lookup, and the server reads etcd while it asks other regions' directory nodes |
 
 A request with `hops=3`, or from a stale server, is still refused. The Go viewer sends the former after one redirect to an unresponsive server.
@@ -25,7 +25,7 @@ The short script has 60 streams with one viewer and one HLS player each, which a
 | Seed 9111 | a5c38dce | Cut off together | 51 of viewers | 26 of viewers |
 | Seed 9111 | Fixed | The same | 0 of viewers | 2 of viewers |
 
-HLS reloads of seed 9111 got 503 45 times before, and 3 times after. Those three came up to 3.5 s after the fault, for broadcasts that had ended over 20 s earlier.
+HLS reloads of seed 9111 got 503 45 times before, and 3 times after. Those three began up to 3.5 s after the fault. The two that were read were for a broadcast that had ended over 20 s earlier.
 A stale server had sent them to a directory node that still lacked reports. Why that server was stale is not traced.
 
 ## Costs
@@ -41,4 +41,4 @@ An earlier read of etcd would make every slow directory node add load to etcd, w
 Neither was tried. By reading, a resume is also refused if the read of etcd and the subscription together take over 0.6 s.
 
 **Tests.** `TestCutOffDirectoryNodesReturnAViewerToItsServer`, `TestServerWithoutHeartbeatsReadsEtcdAtOnce` and `TestResumeMakesNoEntryLookupWithoutHeartbeats` fail without the fixes.
-The expected failure is `TestResumeLocatesItsStreamInTheFirstSecondWithoutDirectoryNodes`.
+The expected failure is `TestResumeOutlastsAPauseOfAllDirectoryNodes`.

@@ -78,6 +78,8 @@ Its other counts were sampled, and it was not shown that the promises excuse eac
 | 9121 | 39 uploads were dropped. Those that were read waited for a failover or a start without etcd, or had an index that another rendition had skipped | Documented for those |
 | 9121 | Two 204s came over 95 s after the last upload, following a restart of all servers | Probably the documented 90 s after the holders' failure |
 
+Later work reproduced [the refusals of seed 9111](bug-refusals-with-cut-off-directory-nodes.md) and fixed most of them, and traced [the drops and fetches of seed 9122](bug-drops-on-a-nearly-full-cluster.md) in new runs.
+
 ## Verdicts
 
 | Promise | Verdict |

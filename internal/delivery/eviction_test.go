@@ -205,7 +205,9 @@ func TestViewerReturnsFromAMoveTargetThatHasEvictedItsReservation(t *testing.T) 
 func TestPlayerReturnsFromAMoveTargetThatHasEvictedItsReservation(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		signed := f.signPlayerToken("a")
-		f.sendPlayerRequest("a", signed, 0)
+		if redirect := f.sendPlayerRequest("a", signed, 0); redirect != nil {
+			t.Fatalf("redirect = %+v, expected a resume at a", redirect)
+		}
 		f.setRouteTarget("b")
 		go func() { _ = f.servers["a"].DrainViewers(t.Context()) }()
 		time.Sleep(time.Second)

@@ -38,7 +38,7 @@ func (b scriptedBroadcast) uploadRendition(index int, rendition, declaration str
 	})
 }
 
-func TestPlaylistKeepsItsLastSegmentWhenItsRenditionBecomesTheDefault(t *testing.T) {
+func TestPlaylistOutlastsANewDefaultRendition(t *testing.T) {
 	t.Parallel()
 	const declarationFormat = `[{"name":%q,"bitrate_bps":100000},{"name":%q,"bitrate_bps":50000}]`
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})

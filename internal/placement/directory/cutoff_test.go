@@ -76,7 +76,9 @@ func TestServerWithoutHeartbeatsAndEtcdAsksAnotherRegion(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		server := f.servers["east-server-0"]
 		time.Sleep(time.Second)
-		f.isCut.Store(new(func(from, to cluster.NodeID) bool { return from == server.id && strings.HasPrefix(string(to), "east-directory") }))
+		f.isCut.Store(new(func(from, to cluster.NodeID) bool {
+			return from == server.id && strings.HasPrefix(string(to), "east-directory")
+		}))
 		f.metadata.stopEtcd()
 		time.Sleep(2 * time.Second)
 		if location, _, err := server.LocateStream(t.Context(), "chess"); err != nil || location.Epoch != 3 {
@@ -85,7 +87,7 @@ func TestServerWithoutHeartbeatsAndEtcdAsksAnotherRegion(t *testing.T) {
 	})
 }
 
-func TestResumeLocatesItsStreamInTheFirstSecondWithoutDirectoryNodes(t *testing.T) {
+func TestResumeOutlastsAPauseOfAllDirectoryNodes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		server := f.servers["east-server-0"]
 		time.Sleep(time.Second)

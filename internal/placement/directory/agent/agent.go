@@ -103,7 +103,7 @@ func New(options Options) *Agent {
 		holds:         admissionhold.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
-			Help: "Streams located in etcd because no directory node answered.",
+			Help: "Stream lookups in etcd while directory nodes were silent.",
 		}),
 	}
 }
