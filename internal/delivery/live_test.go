@@ -128,7 +128,7 @@ func TestDisplacedViewerWaitsAtOneStaleServerOnly(t *testing.T) {
 		link := strings.Replace(f.joinViewers("a", 1)[0], "after=1", "after=0", 1)
 		f.setRouteTarget("c")
 		f.servers["b"].isPartitioned.Store(true)
-		time.Sleep(timeouts.MaxProofAge - 2*time.Second)
+		time.Sleep(timeouts.MaxProofAge - 500*time.Millisecond) // The replica becomes stale within the wait of a resume.
 		f.expectStatus(replaceServer(link, "b"), http.StatusServiceUnavailable)
 		// The retry does not wait, so there is time for another server.
 		f.expectStatus(replaceServer(link, "b"), http.StatusTemporaryRedirect)

@@ -24,6 +24,27 @@ func TestResumeWaitsForItsReplicaAsLongAsItPrefers(t *testing.T) {
 	}
 }
 
+// A viewer whose server fails in its first body has a token but no after. A channel switch has spent no time on a timeout.
+func TestResumeInAFirstBodyWaitsNoLongerThanAnyOther(t *testing.T) {
+	for isSwitch, expected := range map[bool]time.Duration{false: 600 * time.Millisecond, true: timeouts.HoldTime} {
+		runScenario(t, func(t *testing.T, f *fixture) {
+			otherLink := f.joinViewers("a", 1)[0]
+			request := f.newResumeRequestWithoutSources(t, "")
+			query := request.URL.Query()
+			query.Del(api.QueryAfter)
+			if isSwitch {
+				query.Set(api.QueryToken, httptest.NewRequestWithContext(t.Context(), http.MethodGet, otherLink, nil).FormValue(api.QueryToken))
+			}
+			request.URL.RawQuery = query.Encode()
+			response, startedAt := httptest.NewRecorder(), time.Now()
+			f.servers["b"].mux.ServeHTTP(response, request)
+			if actual := time.Since(startedAt); response.Code != http.StatusServiceUnavailable || actual != expected {
+				t.Errorf("response with isSwitch %t = %d after %v, expected 503 after %v", isSwitch, response.Code, actual, expected)
+			}
+		})
+	}
+}
+
 func TestResumeAfterAStaleStandbyIsRefusedWithinItsAllowance(t *testing.T) {
 	for _, prefer := range []string{"", "wait=1"} {
 		runScenario(t, func(t *testing.T, f *fixture) {

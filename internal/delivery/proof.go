@@ -144,7 +144,7 @@ func (s *Session) checkNewestSegment(proven provenSnapshot, isFirstBody bool) (c
 func (s *Session) getReplicaDeadline() time.Time {
 	switch {
 	case s.service.options.IsSaturated():
-	case s.isResume() && s.after > 0 && !s.isReleasedByOwnServer():
+	case s.isResume() && s.continuesLiveStream() && !s.isReleasedByOwnServer():
 		preferredWait := s.preferredWait
 		if s.followsStale() { // The redirected request repeats its header, although the standby has used a part of that time.
 			preferredWait -= timeouts.ResumeAllowance
@@ -154,6 +154,12 @@ func (s *Session) getReplicaDeadline() time.Time {
 		return s.receivedAt.Add(timeouts.HeaderDeadline - timeouts.ResumeAllowance)
 	}
 	return s.getHoldDeadline()
+}
+
+// continuesLiveStream reports whether a viewer with a token asks api.RouteLive for the stream that it was watching.
+// It has no api.QueryAfter until its first body is complete.
+func (s *Session) continuesLiveStream() bool {
+	return s.after > 0 || !s.Policy.NamesContent && !s.isReservation && !s.isSwitch()
 }
 
 // isReleasedByOwnServer reports whether the viewer's own stale server has redirected it, so that it has spent no time on a timeout.
