@@ -439,6 +439,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-restore-revives-keys](bug-restore-revives-keys.md): A restore revived revoked keys and rejected current ones
 - [bug-restore-wait-never-ends-before-upgrade](bug-restore-wait-never-ends-before-upgrade.md): The wait after a restore never ended with servers of 074a7c2
 - [bug-resubscription-starves-viewers](bug-resubscription-starves-viewers.md): A returning server's subscriptions starved other streams' viewers
+- [bug-resume-in-a-first-body](bug-resume-in-a-first-body.md): A resume in a first body waited 2.1 s for a replica
 - [bug-resumed-player-refused-after-a-move](bug-resumed-player-refused-after-a-move.md): A full cluster refused an HLS player that had resumed earlier and was then moved
 - [bug-retry-around-a-restore](bug-retry-around-a-restore.md): A retry got a second number or 409 around a restore
 - [bug-retry-expires-early](bug-retry-expires-early.md): After a restart, a retried upload expired 265 s after its first acknowledgement

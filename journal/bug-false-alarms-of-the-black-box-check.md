@@ -43,3 +43,19 @@ Resetting the position at each refusal would be simpler, but the check ignores a
 
 A first attempt ran five clusters and unit tests on four cores. The recorder's timers were 1 to 3.4 s late, and seeds 9103, 9104 and 9106 had 1,524 to 2,319 violations each, which say nothing about the product on idle cores.
 On those three records, the corrections remove 8 jumps and 4 calls, and no other violation. They remove all violations of seeds 9101 and 9105, and of the load with slow viewers.
+
+The six plans were then run once each, two at a time beside smaller runs. The timers were at most 33 ms late, and 205 ms for seed 9105. Both versions of the checker judged each record.
+
+| Seed | 9101 | 9102 | 9103 | 9104 | 9105 | 9106 |
+|---|---|---|---|---|---|---|
+| Violations before | 4 | 0 | 10 | 6 | 1 | 1 |
+| Violations now | 0 | 0 | 0 | 3 | 0 | 0 |
+
+One of those three was [a bug of the product](bug-resume-in-a-first-body.md). After its fix, two further runs of seed 9104 had no violation.
+
+## Two drops that remain
+
+The other two are `overload/dropped`. The raided stream's owner and another server were killed in a raid. The backup took over with about 40 viewers, and had the window to copy.
+After 9 and 14 s it refused one of its own viewers each, with `no-capacity`. They were served elsewhere 7 and 2 s later.
+Promise 5 permits that for a late repair. In each of the two further runs, one server's `bitlark_delivery_evicted_slots_total` rose by 3 or 4 after that fault, without a refusal that the check reported.
+The first run's metrics were not recorded, so its cause is not proved. The check still reports such a drop, because an excuse without that evidence would hide other drops after each failover.

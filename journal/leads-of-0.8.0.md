@@ -64,4 +64,5 @@ None of these was run.
 These came last, and have no test in CI.
 
 - A server that forwards an ffmpeg run without `Bitlark-Bitrate` reserves `max-bitrate-mbps` for it. A nearly full one without CPU time started 3 of 9 small runs, against 5 before 861526b3.
+- `test/blackbox` cannot see a late repair, so it reports the refusals that promise 5 permits for one. [Two drops](bug-false-alarms-of-the-black-box-check.md#two-drops-that-remain) were probably those.
 - [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, and untraced drops and unanswered fetches on a nearly full cluster.
