@@ -56,7 +56,8 @@ func checkLatencyAfterLongSegment(t *testing.T, partCount int) {
 	page.waitForText("#status", "Waiting for the broadcaster")
 	continueBroadcast([]media.Segment{long}, 1)
 	page.waitForText("#status", "Live")
-	continueBroadcast(segments[3+partCount:], 11)
-	page.waitForLatency(9, 45)
+	const backlogCount = 11
+	continueBroadcast(segments[3+partCount:], backlogCount)
+	page.waitForLatency(9, 2*(partCount+backlogCount+1)) // The page may already have the long segment and the whole backlog.
 	page.waitForLatency(0, 8)
 }
