@@ -19,6 +19,8 @@ type departure struct {
 	// redirectedTo is the target to which the viewer has been sent, and abandonedTarget the one from which it has returned.
 	redirectedTo, abandonedTarget cluster.NodeID
 	returnCount                   int
+	// isPlayerRedirected is true if an HLS player has got the redirect of the latest move, and has not returned from its target.
+	isPlayerRedirected bool
 	// arrivalToken is that of the latest redirect after which an HLS player was served here. Some players
 	// keep the URL of a redirect, so a later request with that token has followed none.
 	arrivalToken string
@@ -40,6 +42,15 @@ func (d *departure) takeAbandonedTarget(server cluster.NodeID) (isAbandoned bool
 	return isAbandoned
 }
 
+// beginMove precedes each move of startMoves. An HLS player's requests do not show a return, so in a drain
+// a redirect without an arrival counts as one. Otherwise nothing waits for its slot, and it may be unable to reach the target.
+func (d *departure) beginMove(isDraining bool) {
+	if d.isPlayerRedirected && isDraining {
+		d.returnCount++
+	}
+	d.isPlayerRedirected = false
+}
+
 // advanceDeparture decides whether the request is redirected to s.moveTarget. It requires s.slot.mu.
 func (s *Session) advanceDeparture() {
 	if s.slot.formerServer != "" && s.claims.Server == s.service.options.Self.ID {
@@ -49,7 +60,7 @@ func (s *Session) advanceDeparture() {
 	case s.Policy.KeepsToken && s.Hops > 0 && s.moveTarget != "" && state.returnCount < maxReturnCount:
 		// Another node has sent it here, which may be the target. The target is not abandoned, because the player may keep its URL.
 		s.slot.lease.CancelMove()
-		s.moveTarget = ""
+		s.moveTarget, state.isPlayerRedirected = "", false
 		state.returnCount++
 	case s.Policy.KeepsToken && s.moveTarget != "" && !s.BlockedAt.IsZero() && s.receivedAt.Sub(s.BlockedAt) > timeouts.ProofInterval:
 		// The player's timeout includes this wait, its handshake and the target's wait for a proof. BlockReload moves the next reload at once.
@@ -80,7 +91,12 @@ func (s *Session) completeMove() error {
 	}
 	redirect := s.redirectToSlot(s.moveTarget, api.RedirectReasonMove)
 	var mayReturn bool
-	s.slot.applyUpdate(func(moved *slot) { mayReturn = moved.departure.returnCount < maxReturnCount })
+	s.slot.applyUpdate(func(moved *slot) {
+		mayReturn = moved.departure.returnCount < maxReturnCount
+		if redirect != nil && s.Policy.KeepsToken {
+			moved.departure.isPlayerRedirected = true
+		}
+	})
 	if redirect != nil && !mayReturn {
 		s.service.relocateViewer(s.slot.viewerID, s.moveTarget)
 		if !s.Policy.KeepsToken && s.Hops >= api.MaxHops {

@@ -132,6 +132,7 @@
 // a reload, and others after one more response. The old slot stays until the target has answered, so the viewer can
 // return, up to maxReturnCount times. A target that cannot serve it sends it back, also after an answer if it has had no
 // proof since the viewer's arrival, or if a late repair has taken the reservation. A viewer for which no server has room stays.
+// In a drain, each move that an HLS player is redirected to and does not complete counts as a return.
 //
 // Except in a drain, a server starts at most maxMovesPerRound moves in each maintenanceInterval, and none while either
 // end limits handshakes.

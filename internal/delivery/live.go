@@ -160,7 +160,7 @@ func (p *poll) ContinueRequest(ctx context.Context, writer http.ResponseWriter) 
 func (p *poll) sendNext(ctx context.Context, writer http.ResponseWriter) (wait egress.Wait, err error) {
 	defer func() {
 		if wait.Changed == nil {
-			p.Close()
+			p.CloseWithError(err)
 		}
 	}()
 	if p.streamed.hasBegun {

@@ -70,6 +70,7 @@ func (s *Service) startMoves(now time.Time, candidates *moveCandidates, excessBp
 			move.Kind = placement.ViewerDisplaced
 		}
 		excessBps -= moved.bitrateBps
+		moved.departure.beginMove(candidates.isDraining)
 		moved.lease.RequestMove(now)
 		s.requestMove(move, moved)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/access/token"
+	"bitlark.example/bitlark/internal/api"
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/delivery/admission"
 	"bitlark.example/bitlark/internal/delivery/raid"
@@ -111,7 +112,7 @@ func (s *Session) openSlot(httpRequest *http.Request) error {
 	s.slot.pinConnection(httpRequest.Context())
 	err := s.followRendition(httpRequest.Context())
 	if err != nil {
-		s.Close()
+		s.CloseWithError(err)
 	}
 	return err
 }
@@ -165,10 +166,19 @@ func (s *Session) shareNames(stream string) {
 }
 
 // Close ends the request, and with it a slot that was never committed.
-func (s *Session) Close() {
+func (s *Session) Close() { s.CloseWithError(nil) }
+
+// CloseWithError is Close for a request whose result is err, which may be nil. A client that gets only 404 or 410 for
+// timeouts.SlotLease loses its slot, which it would otherwise keep through any drain.
+func (s *Session) CloseWithError(err error) {
 	now, slots := time.Now(), s.service.slots
+	problem, isProblem := errors.AsType[*api.Problem](err)
 	s.slot.mu.Lock()
-	s.slot.lease.EndRequest(now)
+	if isProblem && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone) {
+		s.slot.lease.RejectRequest(now)
+	} else {
+		s.slot.lease.EndRequest(now)
+	}
 	isExpired := s.slot.lease.GetState(now) == admission.LeaseExpired
 	s.slot.mu.Unlock()
 	if isExpired {

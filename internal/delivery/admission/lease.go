@@ -35,12 +35,15 @@ type Lease struct {
 	extendedUntil   time.Time
 	moveRequestedAt time.Time
 	moveTarget      cluster.NodeID
+	// rejectedSince is the end of the first of the latest consecutive rejected requests, or zero if the latest was not rejected.
+	rejectedSince time.Time
 }
 
 // GetState returns the state at now, after any timeout.
 func (l *Lease) GetState(now time.Time) LeaseState {
 	switch {
-	case l.requestCount == 0 && (l.state == LeaseTentative || (now.Sub(l.idleSince) >= timeouts.SlotLease && !now.Before(l.extendedUntil))):
+	case l.requestCount == 0 && (l.state == LeaseTentative || (now.Sub(l.idleSince) >= timeouts.SlotLease && !now.Before(l.extendedUntil))),
+		l.requestCount == 0 && !l.rejectedSince.IsZero() && l.idleSince.Sub(l.rejectedSince) >= timeouts.SlotLease:
 		return LeaseExpired
 	case l.state == LeaseMoveRequested && now.Sub(l.moveRequestedAt) >= timeouts.SilenceTimeout,
 		l.state == LeaseMoveReady && now.Sub(l.moveRequestedAt) >= timeouts.MoveLease:
@@ -96,11 +99,21 @@ func (l *Lease) CommitState(state LeaseState) (wasTentative bool) {
 // EndRequest ends a BeginRequest or a BeginReservation.
 func (l *Lease) EndRequest(now time.Time) {
 	l.requestCount--
+	l.RenewExpiry(now)
+}
+
+// RejectRequest ends a BeginRequest whose content does not exist. Once consecutive rejections span timeouts.SlotLease,
+// the lease expires despite ExtendExpiry.
+func (l *Lease) RejectRequest(now time.Time) {
+	l.requestCount--
 	l.idleSince = now
+	if l.rejectedSince.IsZero() {
+		l.rejectedSince = now
+	}
 }
 
 // RenewExpiry records a request of the viewer that does not use the slot.
-func (l *Lease) RenewExpiry(now time.Time) { l.idleSince = now }
+func (l *Lease) RenewExpiry(now time.Time) { l.idleSince, l.rejectedSince = now, time.Time{} }
 
 // ExtendExpiry keeps a committed lease until expiresAt at least, even without a request.
 func (l *Lease) ExtendExpiry(expiresAt time.Time) {

@@ -185,7 +185,7 @@ func (f *fixture) WriteSegment(_ context.Context, writer http.ResponseWriter, re
 	return err
 }
 
-func (f *fixture) Close() {}
+func (f *fixture) CloseWithError(error) {}
 
 func (f *fixture) ListWindow(context.Context, cluster.ReplicaKey) (segment.Listing, error) {
 	f.mu.Lock()

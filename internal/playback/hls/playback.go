@@ -54,7 +54,7 @@ type Session interface {
 	WriteSegment(ctx context.Context, writer http.ResponseWriter, requested *segment.Segment) error
 	FetchPart(ctx context.Context, number uint64, index int) (*segment.Part, error)
 	WritePart(ctx context.Context, writer http.ResponseWriter, requested *segment.Part) error
-	Close()
+	CloseWithError(err error)
 }
 
 // Window reads what the holders of a stream have saved, by replica key.
@@ -139,7 +139,7 @@ func (s *Service) runSession(request *http.Request, viewer delivery.SessionReque
 		session, err := s.openSession(request, viewer)
 		if err == nil {
 			err = respond(session)
-			session.Close()
+			session.CloseWithError(err)
 		}
 		if classifyOutcome(err) != outcomeRefused || isIncomplete(err) || errors.Is(err, errSegmentAwaited) || errors.Is(err, errReloadTimeout) ||
 			time.Now().After(lastAttemptAt) || !timing.SleepFor(request.Context(), retryInterval) {
