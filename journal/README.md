@@ -224,6 +224,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-canceled-upload-saved](bug-canceled-upload-saved.md): A canceled upload was saved without `ErrOutcomeUnknown`
 - [bug-checker-excuses](bug-checker-excuses.md): The checkers excused more than the promises do
 - [bug-chromium-stops-after-backlog](bug-chromium-stops-after-backlog.md): Chromium's own player stopped after a broadcaster's silence (partly open)
+- [bug-clients-without-video-block-a-drain](bug-clients-without-video-block-a-drain.md): A client that got no video kept its slot, and blocked a drain
 - [bug-clip-joins-different-tracks](bug-clip-joins-different-tracks.md): `clip.m3u8` joined broadcasts with different tracks
 - [bug-clock-step-skips](bug-clock-step-skips.md): A forward clock step skipped segments or dropped a viewer (partly open)
 - [bug-cold-start-after-compaction](bug-cold-start-after-compaction.md): A member that was down across a compaction caused a cold start
@@ -377,6 +378,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-parameter-sets-are-dropped](bug-parameter-sets-are-dropped.md): The ingress dropped parameter sets
 - [bug-parts-dropped-behind-a-lossy-proxy](bug-parts-dropped-behind-a-lossy-proxy.md): Parts were dropped now and then behind a lossy proxy
 - [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
+- [bug-pattern-withdrawal-lacked-a-removal](bug-pattern-withdrawal-lacked-a-removal.md): The withdrawal of a lost server's pattern lacked its first step
 - [bug-paused-holder-reuses-numbers-after-a-rollback](bug-paused-holder-reuses-numbers-after-a-rollback.md): A paused holder reused numbers after an undetected rollback
 - [bug-paused-node-hangs-client](bug-paused-node-hangs-client.md): One paused node hung a client although others ran
 - [bug-paused-viewer-reports-a-slow-link](bug-paused-viewer-reports-a-slow-link.md): A paused Go viewer reports a slow link (open)
