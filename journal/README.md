@@ -319,6 +319,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-hls-playlist-continuity](bug-hls-playlist-continuity.md): HLS playlists skipped saved segments, moved back or shrank
 - [bug-hls-redirect-cycles](bug-hls-redirect-cycles.md): HLS players were redirected in cycles
 - [bug-hls-waits-lose-slot](bug-hls-waits-lose-slot.md): An HLS player lost its slot while the server made it wait
+- [bug-hlsjs-stalls-at-its-start](bug-hlsjs-stalls-at-its-start.md): hls.js stalled for 26 s at half of its joins
 - [bug-holder-restart-during-fence](bug-holder-restart-during-fence.md): A holder that restarts during a fence stops its broadcasts
 - [bug-holders-one-epoch-behind-backup](bug-holders-one-epoch-behind-backup.md): After a restore, retries got 409 if the holders had crashed while ending the broadcast
 - [bug-http-framing-and-cookies](bug-http-framing-and-cookies.md): Ambiguous framing kept its connection, and cookies cost a goroutine

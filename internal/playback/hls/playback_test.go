@@ -158,7 +158,7 @@ func TestEachMP4BroadcastHasItsInitialization(t *testing.T) {
 	for file, expected := range map[string]string{
 		"init-0.mp4": oldSection, "init-1.mp4": newSection, "2.m4s": fragment, "3.m4s": newSection + fragment, "4.m4s": fragment,
 		playlistFile: "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n" +
-			"#EXT-X-START:TIME-OFFSET=-4\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-MAP:URI=\"init-0.mp4\"\n#EXTINF:2.000,\n2.m4s\n" +
+			"#EXT-X-START:TIME-OFFSET=-3.500\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-MAP:URI=\"init-0.mp4\"\n#EXTINF:2.000,\n2.m4s\n" +
 			"#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"init-1.mp4\"\n#EXTINF:2.000,\n3.m4s\n#EXTINF:2.000,\n4.m4s\n",
 	} {
 		response := f.sendGet(f.buildPath(2, file))

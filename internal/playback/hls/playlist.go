@@ -14,6 +14,11 @@ const (
 	initializationPrefix = "init-"
 	programTimeLayout    = "2006-01-02T15:04:05.000Z"
 	initialPathway       = "initial"
+	// startMargin exceeds the 0.35 s by which ffmpeg's MPEG-TS muxer can start a segment's audio before its video.
+	// hls.js counts from the audio, and stalls at a start position without video.
+	startMargin = 500 * time.Millisecond
+	// boundaryTolerance exceeds the 0.25 s at a segment's end for which hls.js loads only the next segment.
+	boundaryTolerance = 300 * time.Millisecond
 )
 
 func isMP4(info segment.Info) bool {
@@ -66,7 +71,7 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 		playlist = fmt.Appendf(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n",
 			holdBackPartCount*parts.target.Seconds(), parts.target.Seconds())
 		playlist = parts.appendKeyframeStart(playlist, listed.infos[len(listed.infos)-1])
-	} else if playlist = fmt.Appendf(playlist, "#EXT-X-START:TIME-OFFSET=%d\n", -2*listed.targetDuration/time.Second); canBlockReload {
+	} else if playlist = appendStart(playlist, computeStartOffset(listed.infos, listed.targetDuration).Seconds()); canBlockReload {
 		playlist = append(playlist, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"...)
 	}
 	needsMap := true
@@ -90,6 +95,18 @@ func formatMediaPlaylist(listed mediaPlaylist, canBlockReload bool) []byte {
 		playlist = parts.appendOpenParts(playlist, listed.infos[len(listed.infos)-1], needsMap, names)
 	}
 	return playlist
+}
+
+// computeStartOffset returns the time from EXT-X-START to the end of infos: two target durations, unless that is
+// from boundaryTolerance before a segment's start to startMargin behind it.
+func computeStartOffset(infos []segment.Info, targetDuration time.Duration) time.Duration {
+	offset, index := 2*targetDuration, len(infos)-1
+	segmentOffset := infos[index].Duration
+	for index > 0 && segmentOffset < offset-boundaryTolerance {
+		index--
+		segmentOffset += infos[index].Duration
+	}
+	return min(offset, segmentOffset-min(startMargin, infos[index].Duration/2))
 }
 
 // appendSegmentTags appends the tags that precede a segment's parts. needsMap is true until a discontinuity sequence has had its
