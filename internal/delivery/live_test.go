@@ -91,6 +91,20 @@ func TestResumeGetsTheSuccessorOrElseTheNewest(t *testing.T) {
 	})
 }
 
+func TestResumeFetchesAFreshSuccessorBeforeALongSegment(t *testing.T) {
+	for _, testCase := range []struct{ duration, age time.Duration }{{4 * time.Second, 2 * time.Second}, {6 * time.Second, 0}, {time.Minute, 0}} {
+		runScenario(t, func(_ *testing.T, f *fixture) {
+			link := replaceServer(f.joinViewers("a", 1)[0], "b")
+			f.servers["b"].isPartitioned.Store(true)
+			f.saveSegment(testStream, testBitrateBps)
+			f.servers["b"].isPartitioned.Store(false)
+			f.saveSegmentOfSize(testStream, testBitrateBps, testCase.duration, segmentSize) // Server b has segments 1 and 3.
+			time.Sleep(testCase.age)
+			f.expectSegment(f.expectSegment(link, 2, "").next, 3, "")
+		})
+	}
+}
+
 func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {
 	runScenario(t, func(t *testing.T, f *fixture) {
 		link := f.joinViewers("a", 1)[0]

@@ -101,8 +101,9 @@ func (p *poll) getFetchDeadline() time.Time {
 }
 
 // mayFollowFreshSegment reports whether the predecessor of later may still reach a viewer by its deadline.
+// A backlog is saved faster than its media time, so a long duration does not show that the predecessor is old.
 func mayFollowFreshSegment(later *segment.Segment) bool {
-	return time.Since(later.SavedAt)+later.Duration <= timeouts.BodyDeadline
+	return time.Since(later.SavedAt)+min(later.Duration, timeouts.SegmentDuration) <= timeouts.BodyDeadline
 }
 
 // waitForOvertakenSegment fetches the next segment of a viewer that this server has served up to it, if a later one has just
