@@ -73,7 +73,8 @@ func (p *poll) chooseNext(ctx context.Context, writer http.ResponseWriter) (deci
 			return decision{}, err
 		}
 		if !hasRendition(p.audience.replica, p.getSelector()) {
-			if p.isResume() || time.Since(p.receivedAt) > timeouts.PathAllowance { // The next request has the time for another replica.
+			// The next request has the time for another replica, and a slot that can move to it.
+			if p.isResume() || p.isSwitchPending() || time.Since(p.receivedAt) > timeouts.PathAllowance {
 				return decision{action: actionNoContent}, nil
 			}
 			if err := p.followBroadcast(ctx); err != nil {

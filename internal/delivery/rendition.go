@@ -91,6 +91,11 @@ func declaresRendition(snapshot *replica.Snapshot, name string) bool {
 	return found
 }
 
+// isSwitchPending reports whether the session's slot has yet to replace the viewer's. Until then it cannot change its rendition.
+func (s *Session) isSwitchPending() bool {
+	return s.hasSlot && s.service.slots.getSlot(s.claims.ViewerID) != s.slot
+}
+
 // followBroadcast moves the slot after the request has found that a new broadcast has other renditions.
 func (s *Session) followBroadcast(ctx context.Context) error {
 	s.servedRendition, s.requiredNumber, s.grantedBytes = "", 0, 0
@@ -104,7 +109,7 @@ func (s *Session) followBroadcast(ctx context.Context) error {
 // api.RouteLive gets the slot's rendition. A client whose URL names the content is refused.
 func (s *Session) followRendition(ctx context.Context) error {
 	current := s.audience.replica
-	if hasRendition(current, s.Rendition) {
+	if hasRendition(current, s.Rendition) || !s.Policy.NamesContent && s.isSwitchPending() { // chooseNext completes the switch.
 		return nil
 	}
 	location, table := current.GetSnapshot().Location, s.service.slots

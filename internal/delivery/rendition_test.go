@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bitlark.example/bitlark/internal/api"
@@ -243,6 +244,24 @@ func TestViewerContinuesInABroadcastWithOtherRenditions(t *testing.T) {
 		b.expectReservation(testBitrateBps)
 		b.declareRenditions("source", "low")
 		b.receiveNext(link, "low")
+	})
+}
+
+func TestPendingSwitchGetsItsRenditionInANewBroadcast(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		b := f.startLadder()
+		b.declareRenditions("source")
+		b.saveNumber("source") // The switch waits behind this gap.
+		b.declareRenditions("high", "low")
+		go b.saveNumber()
+		time.Sleep(segmentDuration - timeouts.PathAllowance/4)
+		link := setRendition(strings.Replace(f.joinViewers("a", 1)[0], testStream, "ladder", 1), "low")
+		link = f.expectStatus(link, http.StatusNoContent).next
+		synctest.Wait() // Every server has the new broadcast.
+		if header := b.expectRendition(link, "low", "").Header(); header.Get(api.HeaderDiscontinuity) != "1" {
+			t.Errorf("the first body has the headers %v, expected %s", header, api.HeaderDiscontinuity)
+		}
+		f.expectViewerCounts(1, 0, 0)
 	})
 }
 
