@@ -305,6 +305,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-foreign-input](bug-foreign-input.md): `bitlark publish` exited 0 after input that is not MPEG-TS
 - [bug-former-holders-forgotten](bug-former-holders-forgotten.md): Intact copies were forgotten after eight changes of holder
 - [bug-former-source-sends-expired-copies](bug-former-source-sends-expired-copies.md): A former source sent its whole queue
+- [bug-fresh-segment-skipped-before-a-long-one](bug-fresh-segment-skipped-before-a-long-one.md): A fresh segment was skipped if a long one followed it
 - [bug-full-backup-never-expires](bug-full-backup-never-expires.md): A full backup never expired its window
 - [bug-full-external-etcd-and-plain-log-lines](bug-full-external-etcd-and-plain-log-lines.md): A full external etcd raised no alert, and some log lines were not JSON
 - [bug-full-region-holds-another](bug-full-region-holds-another.md): One full server stopped the joins of an idle region
@@ -490,6 +491,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-stored-takedown-keeps-key](bug-stored-takedown-keeps-key.md): A restore revived the key of a takedown that every server had on disk
 - [bug-stream-list-incomplete-after-restore](bug-stream-list-incomplete-after-restore.md): The stream list omitted live streams after a loss of etcd's data
 - [bug-switch-gives-up-slot](bug-switch-gives-up-slot.md): A switch, raid or move gave up the slot before it had succeeded
+- [bug-switch-keeps-the-default-rendition](bug-switch-keeps-the-default-rendition.md): A channel switch at a broadcast's start kept the default rendition
 - [bug-takedown-after-restore](bug-takedown-after-restore.md): A takedown just after a restore left the window
 - [bug-takedown-forgets-ended-broadcast](bug-takedown-forgets-ended-broadcast.md): A takedown around a restore forgot an ended broadcast
 - [bug-takedown-on-one-disk](bug-takedown-on-one-disk.md): One disk confirmed a takedown

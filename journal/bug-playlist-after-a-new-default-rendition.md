@@ -11,7 +11,10 @@
 A playlist of `low` then ended one segment earlier, or got 503 `stale-replica`, in all 6 runs of a script. The refusals lasted as long as `low` had no new segment, which was over 18 s in one run.
 It stayed whole for the 2 s that were observed without the restart, without the change of the default, and with the change from `low` to `high`.
 
-**Cause,** by reading, of the missing segment: the session moves to the default replica. That has the segments of `high`, without a gap for the number that the restart has abandoned, and only the numbers that it has are read in `low`.
-The cause of the refusals is not traced. No fix was tried.
+Another independent, model-run test found a second trigger: the next broadcast lacks `low`, and has saved only a part. The playlist's last number fell from 6 to 4 in a script,
+and from 100107 to 100090 in random load. The release 03ac1ae5 does the same. It stays whole if the default rendition does not lag.
 
-**Test.** `TestPlaylistOutlastsANewDefaultRendition` is an expected failure.
+**Cause,** by reading, of the missing segment: the session moves to the default replica. That has the segments of `high`, without a gap for the number that the restart has abandoned, and only the numbers that it has are read in `low`.
+The cause of the refusals is not traced. No fix was tried. One needs the default replica to know the newest number of every earlier rendition, which its proofs lack.
+
+**Test.** `TestPlaylistOutlastsANewDefaultRendition` is an expected failure, with a case for each trigger.

@@ -18,14 +18,20 @@ import (
 // uploadRendition uploads index in rendition. declaration is the value of api.HeaderRenditions.
 func (b scriptedBroadcast) uploadRendition(index int, rendition, declaration string) {
 	b.t.Helper()
-	url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d?rendition=%s", b.baseURL, b.stream, b.id, index, rendition)
+	b.uploadWithHeader(index, "?rendition="+rendition, api.HeaderRenditions, declaration)
+}
+
+// uploadWithHeader uploads to the URL of segment index followed by urlSuffix.
+func (b scriptedBroadcast) uploadWithHeader(index int, urlSuffix, headerName, headerValue string) {
+	b.t.Helper()
+	url := fmt.Sprintf("%s/v1/streams/%s/broadcasts/%s/segments/%d%s", b.baseURL, b.stream, b.id, index, urlSuffix)
 	testwait.WaitUntil(b.t, progressTimeout, func() error {
 		request, err := http.NewRequestWithContext(b.t.Context(), http.MethodPut, url, strings.NewReader(b.formatBody(index)))
 		if err != nil {
 			return err
 		}
 		request.Header.Set("Authorization", "Bearer "+b.key)
-		request.Header.Set(api.HeaderRenditions, declaration)
+		request.Header.Set(headerName, headerValue)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
@@ -38,11 +44,13 @@ func (b scriptedBroadcast) uploadRendition(index int, rendition, declaration str
 	})
 }
 
-func TestPlaylistOutlastsANewDefaultRendition(t *testing.T) {
-	t.Parallel()
-	const declarationFormat = `[{"name":%q,"bitrate_bps":100000},{"name":%q,"bitrate_bps":50000}]`
+const renditionPairFormat = `[{"name":%q,"bitrate_bps":100000},{"name":%q,"bitrate_bps":50000}]`
+
+// restartHoldersWithALaggingRendition ends a broadcast whose last number only the rendition "second" has. lastURI is that
+// segment in the playlist of session.
+func restartHoldersWithALaggingRendition(t *testing.T) (broadcast scriptedBroadcast, session hlsSession, lastURI string) {
 	c := testcluster.Start(t, testcluster.Options{Regions: 1})
-	broadcast, declaration := startScriptedBroadcast(t, c, "show"), fmt.Sprintf(declarationFormat, "first", "second")
+	broadcast, declaration := startScriptedBroadcast(t, c, "show"), fmt.Sprintf(renditionPairFormat, "first", "second")
 	for index := range 3 {
 		broadcast.uploadRendition(index, "first", declaration)
 		broadcast.uploadRendition(index, "second", declaration)
@@ -54,7 +62,7 @@ func TestPlaylistOutlastsANewDefaultRendition(t *testing.T) {
 	if variantIndex < 0 {
 		t.Fatalf("entry = %s, expected a variant named second", entry)
 	}
-	session := hlsSession{uris[variantIndex], uris[variantIndex][:strings.LastIndex(uris[variantIndex], "/")+1]}
+	session = hlsSession{uris[variantIndex], uris[variantIndex][:strings.LastIndex(uris[variantIndex], "/")+1]}
 	ids := c.ListIDs(cluster.RoleServer)
 	for _, id := range ids {
 		c.KillNode(id)
@@ -62,15 +70,30 @@ func TestPlaylistOutlastsANewDefaultRendition(t *testing.T) {
 	c.RestartNodes(ids...)
 	broadcast.sendRequest(http.MethodDelete, "", "")
 	uris = listPlaylistURIs(session.waitForBody(t, broadcast.formatBody(3)))
-	expected := uris[len(uris)-1]
-	broadcast.id = "next"
-	broadcast.uploadRendition(0, "first", fmt.Sprintf(declarationFormat, "second", "first"))
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		for deadline := time.Now().Add(progressTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-			response, playlist := fetchURL(t, session.playlistURL)
-			if response.StatusCode != http.StatusOK || !slices.Contains(listPlaylistURIs(playlist), expected) {
-				t.Fatalf("playlist = %d %q, expected 200 with %s", response.StatusCode, playlist, expected)
-			}
-		}
-	})
+	return broadcast, session, uris[len(uris)-1]
+}
+
+func TestPlaylistOutlastsANewDefaultRendition(t *testing.T) {
+	t.Parallel()
+	for name, startBroadcast := range map[string]func(scriptedBroadcast){
+		"declared first": func(next scriptedBroadcast) {
+			next.uploadRendition(0, "first", fmt.Sprintf(renditionPairFormat, "second", "first"))
+		},
+		"undeclared": func(next scriptedBroadcast) { next.uploadWithHeader(0, "/parts/0", api.HeaderDuration, "0.4") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			broadcast, session, expected := restartHoldersWithALaggingRendition(t)
+			broadcast.id = "next"
+			startBroadcast(broadcast)
+			knownissue.ExpectFailure(t, func(t testing.TB) {
+				for deadline := time.Now().Add(progressTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+					response, playlist := fetchURL(t, session.playlistURL)
+					if response.StatusCode != http.StatusOK || !slices.Contains(listPlaylistURIs(playlist), expected) {
+						t.Fatalf("playlist = %d %q, expected 200 with %s", response.StatusCode, playlist, expected)
+					}
+				}
+			})
+		})
+	}
 }
