@@ -28,6 +28,7 @@ func (r *Recorder) copySegments(ctx context.Context, listing client.WindowListin
 		r.Logger.Warn("the cluster reuses the numbers of the archive, so a new recording begins")
 		r.index.recordings, r.firstNumber, r.skippedAfter, r.omittedNumber, r.tail = nil, 0, nil, 0, tailEvidence{}
 	}
+	r.tail.addListedNumbers(listing.Segments)
 	r.updateFirstNumber(listing)
 	r.updateSkippedNumbers(listing)
 	pending := r.listPendingSegments(listing)
@@ -158,7 +159,7 @@ func (r *Recorder) findGapStart(listing client.WindowListing, listed client.Wind
 	// It is 0 after a restore or a takedown, whatever has expired before.
 	isNew, isPreviousListed := next.recording == nil, listed.Number != listing.Segments[0].Number
 	isAdjacent := listed.PreviousNumber != 0 && listed.PreviousNumber == start-1 && (isNew || isPreviousListed)
-	startsWindow := listed.PreviousNumber == 0 && r.tail.isIdle() && start > r.tail.newestNumber
+	startsWindow := listed.PreviousNumber == 0 && r.tail.isIdle() && start > max(r.tail.newestNumber, r.tail.vanishedNumber)
 	if listing.IsComplete && (isAdjacent || startsWindow) {
 		return listed.Number
 	}

@@ -186,8 +186,7 @@ func (r *Recorder) checkGaps() error {
 // hasNewestSegment reports whether no segment can have expired after the last entry. The archive has all segments of listing.
 func (r *Recorder) hasNewestSegment(listing client.WindowListing) bool {
 	if len(listing.Segments) == 0 {
-		hasOnlyFailedFetches := r.tail.newestNumber == 0 && r.firstNumber != 0
-		return r.tail.isIdle() && !hasOnlyFailedFetches
+		return r.tail.isIdle() && r.tail.listedNumber <= r.tail.newestNumber
 	}
 	// If listing has no content in Rendition, no entry has a marker for what has expired before it.
 	return r.getPreviousContent(listing.Segments[0]) < max(getNumber(r.index.getLastEntry())+1, r.firstNumber)

@@ -21,13 +21,27 @@ type tailEvidence struct {
 	firstSeenAt  time.Time
 	// idleAt is the start of the latest poll that has shown that no segment follows newestNumber, or that of a new archive.
 	idleAt time.Time
+	// listedNumber is the highest number of any listing, even one whose copy has failed. vanishedNumber is its value
+	// before the latest listing that began above it.
+	listedNumber, vanishedNumber uint64
+}
+
+// addListedNumbers takes each listing, before its copy.
+func (e *tailEvidence) addListedNumbers(segments []client.WindowSegment) {
+	if len(segments) == 0 {
+		return
+	}
+	if e.listedNumber < segments[0].Number {
+		e.vanishedNumber = e.listedNumber
+	}
+	e.listedNumber = max(e.listedNumber, segments[len(segments)-1].Number)
 }
 
 // addListing takes a complete listing, whose request has begun at startedAt.
 func (e *tailEvidence) addListing(listing client.WindowListing, startedAt time.Time) {
 	switch count := len(listing.Segments); {
 	case count > 0 && listing.Segments[count-1].Number != e.newestNumber:
-		*e = tailEvidence{newestNumber: listing.Segments[count-1].Number, firstSeenAt: startedAt}
+		e.newestNumber, e.firstSeenAt, e.idleAt = listing.Segments[count-1].Number, startedAt, time.Time{}
 	case count > 0 && startedAt.Sub(e.firstSeenAt) >= minIdleTime, count == 0 && e.isIdle():
 		e.idleAt = startedAt
 	}
