@@ -40,3 +40,14 @@ On real processes, a clip of two broadcasts with a takedown between them stored 
 `TestClipThatLacksATakenDownBroadcastFails` is the expected failure.
 
 Tests: `TestFirstSegmentWithoutAPredecessorProvesNoCompleteness` and `TestClipThatWaitsForItsFirstBroadcastIsComplete`.
+
+## A takedown between a listing and its copy
+
+Another independent, model-run test made a recorder's disk read-only for 10 s, while a broadcast saved four segments and was taken down. The recorder had listed them, but joined the next broadcast without a marker and exited with 0. 03ac1ae5 wrote the marker.
+
+Only a listing whose copy had succeeded ended the evidence of an idle stream. Every listing's numbers now count. Ending that evidence at any failed copy would instead mark a gap before each first segment whose fetch is repeated.
+On real processes the recorder now marks `5-100001` and exits with 1.
+
+**What remains.** A broadcast that starts and is taken down between two polls, or while no recorder runs, is never listed. That is the clip's limit above, and the same test showed it for a restarted stream recorder.
+
+Test: `TestRecorderReportsListedSegmentsThatWereTakenDownBeforeTheirCopy`.
