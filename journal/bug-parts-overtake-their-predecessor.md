@@ -11,6 +11,10 @@ The fetch of the missing segment counted as a repeat, because the streamed respo
 A streamed response whose segment a whole one has overtaken fetches its rest, and so does the next request, for up to 2 s.
 A first fix kept the 0.4 s of other fetches, and still skipped the segment in 2 of 4 runs with regions 120 ms apart.
 
+A later independent, model-run test found a remainder: the next request waited only if the later segment had parts too. With a whole upload behind the open segment,
+its script had 4 and 2 skips in two runs. A viewer that has the first parts of the missing segment now waits whatever follows, and four runs had no skip in 47,332 deliveries.
+
 **Cost.** The first parts after a handover wait for one read of the window.
 
-**Tests.** `TestStreamedResponseOutlastsALaterNumberThatOvertakesItsSegment`, `TestViewerWaitsForASegmentThatALaterOneHasOvertaken` and `TestPartsThatOvertakeTheOpenSegmentFollowItsEnd`.
+**Tests.** `TestStreamedResponseOutlastsALaterNumberThatOvertakesItsSegment`, `TestViewerWaitsForASegmentThatALaterOneHasOvertaken`,
+`TestViewerOfPartsGetsTheRestOfASegmentThatAWholeUploadHasOvertaken` and `TestPartsThatOvertakeTheOpenSegmentFollowItsEnd`.

@@ -110,13 +110,14 @@ func mayFollowFreshSegment(later *segment.Segment) bool {
 // arrived first, as after a takeover inside a segment in parts. It returns actionRetry once that fetch has ended, and
 // actionNoContent if the response is due before. Otherwise isDecided is false.
 func (p *poll) waitForOvertakenSegment(ctx context.Context, state *pollState) (action responseAction, isDecided bool) {
-	isServed := p.progress.history.GetHighestNumber() == p.after || p.progress.streamedUntil.number == p.after+1
+	hasFirstParts := p.progress.streamedUntil.number == p.after+1
+	isServed := p.progress.history.GetHighestNumber() == p.after || hasFirstParts
 	if !state.hasNext || !isServed || p.isFirst || p.hasAwaitedSuccessor {
 		return 0, false
 	}
 	oldest := findOldestAbove(state.proven.Snapshot, state.after)
 	skipAt := oldest.SavedAt.Add(timeouts.SegmentDuration)
-	if oldest.PartCount == 0 || oldest.GetPreviousContentNumber() != state.after+1 || time.Until(skipAt) <= 0 {
+	if oldest.PartCount == 0 && !hasFirstParts || oldest.GetPreviousContentNumber() != state.after+1 || time.Until(skipAt) <= 0 {
 		return 0, false
 	}
 	p.hasAwaitedSuccessor = true

@@ -205,3 +205,21 @@ func TestViewerWaitsForASegmentThatALaterOneHasOvertaken(t *testing.T) {
 		f.expectSegment(link, 2, "")
 	})
 }
+
+func TestViewerOfPartsGetsTheRestOfASegmentThatAWholeUploadHasOvertaken(t *testing.T) {
+	runPartsScenario(t, func(t *testing.T, f *partsFixture) {
+		waitForReply, server := f.requestParts("&offset=0", fastLinkBps), f.servers["a"]
+		f.saveParts(2)
+		server.isPartitioned.Store(true) // It misses the end of segment 2, as a new holder does.
+		f.saveParts(2)
+		early := waitForReply()
+		f.windowDelay.Store(int64(timeouts.PartHoldTime / 2))
+		server.options.Hub.PublishSegment(f.streams[shapedStream].location, &segment.Segment{
+			SavedAt: time.Now(), Body: buildPartedBody(3), Info: segment.Info{Number: 3, PreviousNumber: 2},
+		})
+		link := strings.NewReplacer("after=2", "after=1", "offset=0", fmt.Sprint("offset=", 2*partSize)).Replace(getLink(early.Header))
+		if reply := f.sendPartsRequest(link, fastLinkBps)(); !reply.isWhole(2, 2*partSize) {
+			t.Errorf("the response has segment %s with %d bytes, expected the rest of 2", reply.Header.Get(api.HeaderSegment), len(reply.body))
+		}
+	})
+}
