@@ -300,6 +300,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-first-files-split-between-servers](bug-first-files-split-between-servers.md): An ffmpeg run's first files reached different servers while starts were refused
 - [bug-first-join-reports-timeouts](bug-first-join-reports-timeouts.md): A Go viewer that joins during a broadcast's first segment reports timeouts
 - [bug-flaky-directory-fixture](bug-flaky-directory-fixture.md): `TestEntryServerRedirectsOneViewerAndHostsARaid` failed now and then
+- [bug-flaky-ingress-and-site-tests](bug-flaky-ingress-and-site-tests.md): Tests of the ingress and the example site failed on busy cores
 - [bug-flaky-player-and-entry-tests](bug-flaky-player-and-entry-tests.md): Three end-to-end tests read a state at the wrong time
 - [bug-flaky-stock-viewer-check](bug-flaky-stock-viewer-check.md): The check of stock viewers ignored a valid marker
 - [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
