@@ -380,6 +380,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-owner-gets-no-large-packets](bug-owner-gets-no-large-packets.md): An owner whose large packets were dropped kept its stream
 - [bug-owner-without-etcd](bug-owner-without-etcd.md): An owner without etcd blocked the next broadcast
 - [bug-parameter-sets-are-dropped](bug-parameter-sets-are-dropped.md): The ingress dropped parameter sets
+- [bug-part-durations-with-b-frames](bug-part-durations-with-b-frames.md): Part durations with B-frames froze Shaka Player
 - [bug-parts-dropped-behind-a-lossy-proxy](bug-parts-dropped-behind-a-lossy-proxy.md): Parts were dropped now and then behind a lossy proxy
 - [bug-parts-overtake-their-predecessor](bug-parts-overtake-their-predecessor.md): A drain closed viewers of parts at other servers
 - [bug-pattern-withdrawal-lacked-a-removal](bug-pattern-withdrawal-lacked-a-removal.md): The withdrawal of a lost server's pattern lacked its first step

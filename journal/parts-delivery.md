@@ -41,7 +41,7 @@ part is retried. The others have one attempt, and are repeated when the oldest h
 - **A timeout of 1.4 s spreads an overload.** In that run the cores were saturated too, and viewers left servers that were only slow. The short timeout now applies at most once in 10 s.
 - **The server broke its own bound of 1 s.** A viewer that caught up on a full link waited for its allowance in silence: 30 drops in one run with faults. That wait now ends the response.
 - **An ingress declared too little.** Without metadata it declared its first part's bits over 6 s, and the owner refused the fourth part with 429. It now declares the segment's mean so far, whenever that has doubled.
-- **Part durations from decoding times** added up to 56 s for 33 s of a still picture with B-frames. They now follow presentation times.
+- **Part durations from decoding times** added up to 56 s for 33 s of a still picture with B-frames. Presentation times [now bound them](bug-part-durations-with-b-frames.md).
 - **The lab's bound on saves** counted the wait of pipelined parts for the start of their broadcast: 50 violations in a warm-up. A whole upload cannot be sent before its predecessor's acknowledgement,
   so the last part of a segment is now timed from that instant too.
 - **A shared disk.** While other work stalled `fsync`, a run on disk dropped 749 parts, some before its first fault, and the same run on tmpfs none. No whole-segment run was made during that stall.

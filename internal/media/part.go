@@ -22,7 +22,7 @@ func (c *cutter) startParts(first frame) {
 // emitDuePart ends a part before started, a frame of the main track source, if that frame would make it too long. A part
 // has only packets before which no later cut can fall.
 func (c *cutter) emitDuePart(source *track, started frame) error {
-	duration := convertTicks(c.timeline.lastPosition-c.timeline.startPosition, ClockRate) - c.parts.duration
+	duration := c.timeline.measureElapsed() - c.parts.duration
 	if c.closed != nil || duration < MinSegmentDuration || duration+convertTicks(c.timeline.lastTicks, ClockRate) <= timeouts.PartDuration+time.Millisecond {
 		return nil
 	}

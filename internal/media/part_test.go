@@ -2,6 +2,7 @@ package media_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,5 +37,18 @@ func TestPartsLeaveBeforeTheirSegmentEnds(t *testing.T) {
 	}, func(string) {})
 	if err != nil || partCount < 12 || partCount > 15 {
 		t.Errorf("%d parts and error %v, expected 12 to 15", partCount, err)
+	}
+}
+
+// Shaka Player freezes if the listed duration of a part differs from that of its frames.
+func TestPartsWithBFramesLastAsLongAsTheirFrames(t *testing.T) {
+	input := encodeMPEGTS(t, 6, "-x264-params", "bframes=3:b-adapt=0:keyint=50:scenecut=0")
+	var actual []time.Duration
+	err := media.CutMPEGTS(bytes.NewReader(input), 2*time.Second, func(part media.Part) error {
+		actual = append(actual, part.Duration)
+		return nil
+	}, func(string) {})
+	if expected := slices.Repeat([]time.Duration{400 * time.Millisecond}, 15); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("part durations = %v and error %v, expected %v", actual, err, expected)
 	}
 }

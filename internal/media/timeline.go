@@ -18,7 +18,8 @@ type timeline struct {
 	hasFrame       bool
 	dts            int64 // Of the latest frame.
 	decodePosition int64 // Of the latest frame.
-	startPosition  int64 // Of the current segment.
+	// startPosition and startDecodePosition are those of the current segment's first frame.
+	startPosition, startDecodePosition int64
 	// lastPosition is the highest of the current segment, and lastTicks the duration of its last frame.
 	lastPosition, lastTicks int64
 }
@@ -58,10 +59,16 @@ func (t *timeline) addFrame(next frame, context frameContext) (decided cut, isDu
 		decided, isDue = cut{duration: clampDuration(elapsed), isDiscontinuity: context.hasNewTracks}, true
 	}
 	if isDue || !t.hasFrame {
-		t.startPosition, t.lastPosition = position, position
+		t.startPosition, t.startDecodePosition, t.lastPosition = position, t.decodePosition, position
 	}
 	t.hasFrame, t.lastPosition, t.lastTicks = true, max(t.lastPosition, position), context.frameTicks
 	return decided, isDue
+}
+
+// measureElapsed returns the duration of the current segment before its latest frame. Parts are cut in decode order, so it follows the
+// decode times. With a variable frame rate those can exceed the segment's duration, so the presentation times bound it.
+func (t *timeline) measureElapsed() time.Duration {
+	return convertTicks(min(t.decodePosition-t.startDecodePosition, t.lastPosition-t.startPosition), ClockRate)
 }
 
 // estimateDuration returns the duration of the current segment if no frame continues it.
