@@ -75,8 +75,10 @@ func TestFileContinuesWithTheServiceThatFollowsARestore(t *testing.T) {
 		if status := former.putFile("index0.ts", "a"); status != http.StatusCreated || restored.describeSaved() != "a" {
 			t.Errorf("status = %d and saved = %q, expected 201 and the file", status, restored.describeSaved())
 		}
-		if former.putFile("index.m3u8", formatEndedPlaylist(0)); !restored.record.HasEnded {
-			t.Errorf("the restored record is %+v, expected the end of the run", restored.record)
+		former.putFile("index.m3u8", formatEndedPlaylist(0))
+		// removeBlockedIndexes may still write the record, so the read needs the lock.
+		if record, _ := restored.GetEncoder(t.Context(), "show"); !record.HasEnded {
+			t.Errorf("the restored record is %+v, expected the end of the run", record)
 		}
 	})
 }
