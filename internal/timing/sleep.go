@@ -15,6 +15,9 @@ func SleepFor(ctx context.Context, duration time.Duration) bool {
 // WaitForChange returns nil once changed is closed or timeout has elapsed, and ctx.Err() if ctx
 // has ended.
 func WaitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) error {
+	if timeout <= 0 { // Under synctest, an expired timer can crash the race detector (journal/bug-flaky-unit-tests.md).
+		return ctx.Err()
+	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {

@@ -29,6 +29,7 @@ import (
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/placement/directory"
 	"bitlark.example/bitlark/internal/placement/directory/agent"
+	"bitlark.example/bitlark/internal/timing"
 	"bitlark.example/bitlark/internal/transport/clientaddress"
 	"bitlark.example/bitlark/internal/transport/httpserver"
 	"bitlark.example/bitlark/internal/transport/peer"
@@ -93,9 +94,7 @@ func (m *fakeMetadata) WatchStreams(ctx context.Context, observer metadata.Strea
 
 func (m *fakeMetadata) WaitForStreamWatch(ctx context.Context) error {
 	m.barrierCount.Add(1)
-	select {
-	case <-time.After(time.Duration(m.barrierDelay.Load())):
-	case <-ctx.Done():
+	if !timing.SleepFor(ctx, time.Duration(m.barrierDelay.Load())) {
 		return ctx.Err()
 	}
 	m.mutex.Lock()

@@ -8,12 +8,12 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/test/bufconn"
 
 	"bitlark.example/bitlark/internal/cluster"
+	"bitlark.example/bitlark/internal/notify"
 	"bitlark.example/bitlark/internal/transport/credentials"
 	"bitlark.example/bitlark/internal/transport/peer"
 )
@@ -28,18 +28,31 @@ type Fabric struct {
 
 	mu        sync.Mutex // Guards listeners.
 	listeners map[string]*listener
+	timerMu   sync.Mutex // See newConnectionPair.
 }
 
-// listener records its Close, because bufconn allocates both buffers before it refuses a connection.
+// listener accepts the connections of dialAddress.
 type listener struct {
-	*bufconn.Listener
-	isClosed atomic.Bool
+	accepted  chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.accepted:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
 }
 
 func (l *listener) Close() error {
-	l.isClosed.Store(true)
-	return l.Listener.Close()
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
 }
+
+func (*listener) Addr() net.Addr { return new(bufconn.Listener).Addr() }
 
 // NewFabric returns a Fabric of members. It sets their PeerAddress.
 func NewFabric(members ...cluster.Member) *Fabric {
@@ -51,7 +64,7 @@ func NewFabric(members ...cluster.Member) *Fabric {
 
 // NewOptions opens the listener of node id and returns the options of its Network.
 func (f *Fabric) NewOptions(id cluster.NodeID) peer.Options {
-	listener := &listener{Listener: bufconn.Listen(connectionBufferBytes)}
+	listener := &listener{accepted: make(chan net.Conn), closed: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listeners[string(id)] = listener
@@ -92,12 +105,19 @@ func (f *Fabric) dialAddress(ctx context.Context, from cluster.NodeID, address s
 	f.mu.Lock()
 	listener := f.listeners[address]
 	f.mu.Unlock()
-	if listener == nil || listener.isClosed.Load() {
+	if listener == nil || notify.IsClosed(listener.closed) {
 		return nil, fmt.Errorf("no listener at %q", address)
 	}
-	connection, err := listener.DialContext(ctx)
-	if err != nil || f.WrapConn == nil {
-		return connection, err
+	dialed, accepted := newConnectionPair(&f.timerMu)
+	select {
+	case listener.accepted <- accepted:
+	case <-listener.closed:
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return f.WrapConn(from, cluster.NodeID(address), connection), nil
+	if f.WrapConn == nil {
+		return dialed, nil
+	}
+	return f.WrapConn(from, cluster.NodeID(address), dialed), nil
 }
