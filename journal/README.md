@@ -303,6 +303,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-flaky-ingress-and-site-tests](bug-flaky-ingress-and-site-tests.md): Tests of the ingress and the example site failed on busy cores
 - [bug-flaky-player-and-entry-tests](bug-flaky-player-and-entry-tests.md): Three end-to-end tests read a state at the wrong time
 - [bug-flaky-stock-viewer-check](bug-flaky-stock-viewer-check.md): The check of stock viewers ignored a valid marker
+- [bug-flaky-unit-tests](bug-flaky-unit-tests.md): The race detector crashed in a synctest bubble, and two tests of ffmpeg's uploads failed now and then
 - [bug-fmp4-initialization](bug-fmp4-initialization.md): fMP4 segments were saved with another run's initialization section
 - [bug-foreign-input](bug-foreign-input.md): `bitlark publish` exited 0 after input that is not MPEG-TS
 - [bug-former-holders-forgotten](bug-former-holders-forgotten.md): Intact copies were forgotten after eight changes of holder
