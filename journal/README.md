@@ -278,10 +278,12 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-ffmpeg-false-rate-refusal](bug-ffmpeg-false-rate-refusal.md): An ffmpeg run that started during a fence got 429
 - [bug-ffmpeg-fast-runs](bug-ffmpeg-fast-runs.md): Fast ffmpeg runs lost files
 - [bug-ffmpeg-file-names](bug-ffmpeg-file-names.md): ffmpeg's file names were taken for other variants, or for one
+- [bug-ffmpeg-files-beyond-the-key-waiters](bug-ffmpeg-files-beyond-the-key-waiters.md): Many ffmpeg runs that start in an etcd outage lose files
 - [bug-ffmpeg-files-lost-in-an-etcd-outage](bug-ffmpeg-files-lost-in-an-etcd-outage.md): ffmpeg's files were lost around an etcd outage
 - [bug-ffmpeg-fragment-predates-own-run](bug-ffmpeg-fragment-predates-own-run.md): An unnamed fMP4 run's own fragments got 409 after a clock step or a stall
 - [bug-ffmpeg-key-unknown-at-next-server](bug-ffmpeg-key-unknown-at-next-server.md): Without etcd, an ffmpeg run stopped when its forwarding server failed
 - [bug-ffmpeg-late-named-file](bug-ffmpeg-late-named-file.md): A very late file stopped a named ffmpeg run
+- [bug-ffmpeg-persistent-connections-lose-files](bug-ffmpeg-persistent-connections-lose-files.md): With `-http_persistent 1`, a slow response loses ffmpeg's files
 - [bug-ffmpeg-persistent-https-loses-its-end](bug-ffmpeg-persistent-https-loses-its-end.md): With HTTPS and `-http_persistent 1`, ffmpeg loses its last file
 - [bug-ffmpeg-recent-input](bug-ffmpeg-recent-input.md): An unnamed restart got a killed run's section
 - [bug-ffmpeg-record-after-restore](bug-ffmpeg-record-after-restore.md): After a restore, an unnamed fMP4 run got an older run's section

@@ -22,6 +22,6 @@ Each test failed with its provocation before the change, and passed after it.
 - `TestRollingRestartInBatchesKeepsThePromises` requires each save within 2 s. Its second batch takes about 2 s of CPU time at once with the race detector.
   The longest save took 0.5 to 1.2 s with 4 cores (8 runs), 0.3 to 0.9 s with 2 (6 runs), and 0.7 to 2.8 s with 1.3 (9 runs, two above the limit).
 - The ffmpeg variants of `TestEncodersSupplyRenditions` lost a file or the broadcast's end in two runs whose nodes waited for seconds. In one,
-  a file with `-http_persistent 1` was rejected as "a second variant". The waits for playlists and variants are 0.8 to 2 s; the sequence is not traced.
+  a file with `-http_persistent 1` was rejected as "a second variant". [Two product bugs](bug-ffmpeg-persistent-connections-lose-files.md) have these symptoms. One needs a delay of only 0.8 s.
 - `TestSpilledViewersReturnOnce` takes the first spill for a full region. Once, with pauses of 250 ms, the next viewer still found a slot there.
   That did not recur in 30 runs on busy cores and 25 with pauses of 150 ms.

@@ -24,6 +24,8 @@ Each needs a reproduction or a refutation. The [known issues](../docs/known-issu
 | | In one of four runs of a table of file names, [five more namings](bug-ffmpeg-file-names.md) lost files or had extra renditions |
 | | One request got 400 in a run that started during a restore. No file was lost |
 | | With `vod`, `-start_number 10` gives `out_%v` the rendition names `out_01` and `out_11` |
+| | With `-http_persistent 1` on starved cores, `audio1.ts` got 400 as "a second variant", and no first file did. In virtual time that cause [came only with refused first files](bug-ffmpeg-persistent-connections-lose-files.md#other-variants-of-the-test) |
+| | Variants, also with `vod`, [lose files](bug-ffmpeg-persistent-connections-lose-files.md#other-variants-of-the-test) behind a directory node without CPU time. A variant that joins late then loses its first files, although the manual names only a discontinuity |
 | Load | 2,850 simultaneous ends of broadcasts delayed four saves by up to 4.4 s |
 | | A restart of all servers, with further kills and heavy churn, refused 43 to 49% of the joins at a link use of 40% |
 | | On a full cluster, 11 resumes had over four redirects, and a full standby refused a viewer whose own server still had its slot |

@@ -1,0 +1,62 @@
+package httpserver
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"bitlark.example/bitlark/internal/testkit/knownissue"
+	"bitlark.example/bitlark/internal/timing"
+)
+
+// countServedUploads pipelines uploadCount uploads, and returns how many reach the handler. If exitsEarly, the client closes its
+// socket before the first response, and otherwise after the last.
+func countServedUploads(t *testing.T, uploadCount int, exitsEarly bool) int {
+	var servedCount atomic.Int64
+	accepted, mayRespond := make(chan *connection, 1), make(chan struct{})
+	server := startServer(t, "http", func(writer http.ResponseWriter, request *http.Request) {
+		c := getConnection(request.Context())
+		if count := servedCount.Add(1); count == 1 {
+			accepted <- c
+			<-mayRespond
+		} else if exitsEarly { // The closed socket resets the first response.
+			for !isReset(c.socket) && timing.SleepFor(t.Context(), time.Millisecond) {
+			}
+		}
+		writer.WriteHeader(http.StatusNoContent)
+	})
+	socket, err := net.Dial("tcp", server.listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	const upload = "PUT / HTTP/1.1\r\nHost: node\r\nUser-Agent: Lavf\r\nContent-Length: 1\r\n%s\r\na"
+	fmt.Fprint(socket, strings.Repeat(fmt.Sprintf(upload, ""), uploadCount-1)+fmt.Sprintf(upload, "Connection: close\r\n"))
+	c := <-accepted
+	if exitsEarly {
+		socket.Close()
+	}
+	close(mayRespond)
+	_, _ = io.Copy(io.Discard, socket) // It fails at once if exitsEarly.
+	c.server.open.Wait()
+	return int(servedCount.Load())
+}
+
+// With -http_persistent 1, ffmpeg exits after its last request without waiting for any response.
+func TestPipelinedUploadsOutlastTheirSender(t *testing.T) {
+	const uploadCount = 4 // Two files, each with its playlist.
+	if count := countServedUploads(t, uploadCount, false); count != uploadCount {
+		t.Fatalf("%d uploads of a connected client are served, expected %d", count, uploadCount)
+	}
+	count := countServedUploads(t, uploadCount, true)
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if count != uploadCount {
+			t.Errorf("%d uploads of a disconnected client are served, expected %d", count, uploadCount)
+		}
+	})
+}
