@@ -1,7 +1,7 @@
 # With `-http_persistent 1`, a slow response loses ffmpeg's files
 
 **Found by** two failures of `TestEncodersSupplyRenditions` on starved cores, in [a search for flaky tests](bug-flaky-ingress-and-site-tests.md). In both, the broadcast of `hls-persistent` stayed live.
-Two bugs were reproduced afterwards. Both are open. The logs of those runs do not prove which one they had, but one has no rejection, which only the first explains.
+Two bugs were reproduced afterwards. The first is fixed, and the second open. The logs of those runs do not prove which one they had, but one has no rejection, which only the first explains.
 
 The measurements used that test's ffmpeg 5.1 commands on real processes, started at successive offsets from one SIGSTOP. A run lasts 7 s, and sends files at 2, 4, 6 and 7 s.
 
@@ -22,10 +22,10 @@ ffmpeg 9 lost its end too, in one run. The [loss over HTTPS](bug-ffmpeg-persiste
 
 The delay that suffices is about the duration of the last file, so it is shorter for a shorter one.
 
-**A change that works** lets `connection.Write` report success after EPIPE or ECONNRESET, on a connection of `mayPipelineUploads`. Linux still delivers the received bytes after the reset.
-It is not merged, and has had no independent test. By reading, it cannot save bytes that were still in ffmpeg's socket, which larger files make probable.
+**Fix.** `connection.Write` reports success after EPIPE or ECONNRESET, on a connection of `mayPipelineUploads`. Linux still delivers the received bytes after the reset.
+It has had no independent test. By reading, it cannot save bytes that were still in ffmpeg's socket, which larger files make probable.
 
-**Test.** `TestPipelinedUploadsOutlastTheirSender`, an expected failure: 2 of 4 requests are served.
+**Test.** `TestPipelinedUploadsOutlastTheirSender`. Before the fix, 2 of 4 requests were served.
 
 ## A file waits for a playlist that is behind it on its connection
 

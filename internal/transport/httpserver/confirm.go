@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"bitlark.example/bitlark/internal/timing"
@@ -83,5 +84,9 @@ func (c *connection) omitSentPrefix(data []byte) []byte {
 func (c *connection) Write(data []byte) (int, error) {
 	unsent := c.omitSentPrefix(data)
 	size, err := c.Conn.Write(unsent)
+	// After a failed write, net/http would discard the uploads that an exited ffmpeg has already sent. The next read ends the connection.
+	if c.mayPipelineUploads && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+		return len(data), nil
+	}
 	return size + len(data) - len(unsent), err
 }

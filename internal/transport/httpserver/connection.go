@@ -36,21 +36,22 @@ type connection struct {
 	isUploading atomic.Bool // The handler of a PUT or POST request is running.
 
 	// The fields below belong to the goroutine that serves the connection.
-	pollerID         int32
-	isPolled         bool // The poller reports input, so a read does not wait for it.
-	isLastRequest    bool
-	hasServedRequest bool
-	isFirstRequest   bool
-	headerTimer      *time.Timer   // Ends a connection whose headers are late.
-	continuation     Continuation  // Of the suspended request.
-	suspendedBody    suspendedBody // Of the suspended request, if its response has begun.
-	heldResponse     *response     // Complete, and not sent yet.
-	writeDeadline    time.Time
-	sentPrefixSize   int // The bytes of the next response that ConfirmClient has sent.
-	remoteAddress    string
-	tlsState         *tls.ConnectionState
-	unread           []byte          // The start of an incomplete request, or what was read before net/http adopted the connection.
-	framing          *framingScanner // Of a connection that net/http has adopted.
+	pollerID           int32
+	isPolled           bool // The poller reports input, so a read does not wait for it.
+	isLastRequest      bool
+	hasServedRequest   bool
+	isFirstRequest     bool
+	mayPipelineUploads bool
+	headerTimer        *time.Timer   // Ends a connection whose headers are late.
+	continuation       Continuation  // Of the suspended request.
+	suspendedBody      suspendedBody // Of the suspended request, if its response has begun.
+	heldResponse       *response     // Complete, and not sent yet.
+	writeDeadline      time.Time
+	sentPrefixSize     int // The bytes of the next response that ConfirmClient has sent.
+	remoteAddress      string
+	tlsState           *tls.ConnectionState
+	unread             []byte          // The start of an incomplete request, or what was read before net/http adopted the connection.
+	framing            *framingScanner // Of a connection that net/http has adopted.
 }
 
 // IsFirstRequest reports whether the request with ctx has needed a new connection. It is true for a request of another

@@ -123,7 +123,7 @@ func (s *standardServer) serveConnections(ctx context.Context) {
 
 // adoptConnection serves the remaining requests of c, and closes it.
 func (s *standardServer) adoptConnection(c *connection) {
-	if mayPipelineUploads(c.unread) {
+	if c.mayPipelineUploads = mayPipelineUploads(c.unread); c.mayPipelineUploads {
 		s = c.server.pipelining
 	}
 	if !c.hasServedRequest { // net/http would count readHeaderTimeout from now.

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -53,10 +52,7 @@ func TestPipelinedUploadsOutlastTheirSender(t *testing.T) {
 	if count := countServedUploads(t, uploadCount, false); count != uploadCount {
 		t.Fatalf("%d uploads of a connected client are served, expected %d", count, uploadCount)
 	}
-	count := countServedUploads(t, uploadCount, true)
-	knownissue.ExpectFailure(t, func(t testing.TB) {
-		if count != uploadCount {
-			t.Errorf("%d uploads of a disconnected client are served, expected %d", count, uploadCount)
-		}
-	})
+	if count := countServedUploads(t, uploadCount, true); count != uploadCount {
+		t.Errorf("%d uploads of a disconnected client are served, expected %d", count, uploadCount)
+	}
 }
