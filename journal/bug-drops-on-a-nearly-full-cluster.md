@@ -26,7 +26,7 @@ A late repair also evicts slots that are reserved for planned moves. The source 
 Run 1 had no log of evictions, so that cause is inferred. A unit test gives the same answers.
 
 **Fix.** The evicted reservation leaves a forward to its source, which cancels the move as after any return. Its cost is one redirect.
-If that source crashes meanwhile, a token that names the target is forwarded to it until its lease ends, as [after a move](../docs/known-issues.md#a-stock-player-stops).
+If that source crashes meanwhile, a token that names the target is forwarded to it until its lease ends, as [after a move](../docs/known-issues.md#a-stock-player-stops). An independent, model-run test of the fix saw that for 77 of 77 such viewers. Without the fix, 37 of 37 reached a running server.
 
 The case is rare: 3 of about 1,450 moves in runs 1 to 4 met a full target. So a patched build evicted reservations in every third round of maintenance, in a run of 150 s.
 Of its 298 moves, 197 were forwarded back, and none got 503 at its target.

@@ -7,13 +7,13 @@
 | Answer | Cause | Fix |
 |---|---|---|
 | `no-capacity` from a directory node | After 3 s it had dropped every server. It redirected to another directory node, which had too, and which refused. That lasted at least 3 s beyond the fault | A node with neither a usable server nor a summary sends the viewer to its token's server, if that has a lease. It also reads the token in an HLS path, which may have expired |
-| `stale-replica` from a server without the stream | A resume waits 0.6 s for its replica. The entry lookup took 0.4 s, and the question for the stream's location 0.4 s more before etcd was read. So the first request always failed, also with paused directory nodes | Without heartbeats, a resume makes no entry lookup, and the server reads etcd while it asks other regions' directory nodes |
+| `stale-replica` from a server without the stream | A resume waits 0.6 s for its replica. The entry lookup took 0.4 s, and the question for the stream's location 0.4 s more before etcd was read. So the first request always failed, also with paused directory nodes | [Undone](#undone-an-early-read-of-etcd) |
 
 A request with `hops=3`, or from a stale server, is still refused. The Go viewer sends the former after one redirect to an unresponsive server.
 
 ## Measurements
 
-Real processes on four cores of a busy machine: three regions 40 ms apart, each with a directory node and two servers. The fault lasts 8 s. Each row is one run.
+Real processes on four cores of a busy machine: three regions 40 ms apart, each with a directory node and two servers. The fault lasts 8 s. Each row is one run. "Fixed" is 4260ee54, which also had the undone change for servers.
 The short script has 60 streams with one viewer and one HLS player each, which ask a random node every 5 s. A refused one repeats its request at the same node every second.
 
 | Load | Build | Fault | Refused by directory nodes | Refused by servers |
@@ -31,14 +31,16 @@ A stale server had sent them to a directory node that still lacked reports. Why 
 ## Costs
 
 - If all servers that a directory node hears have crashed or paused, a viewer with a token gets a redirect to its failed server instead of 503, until that server's lease ends.
-- While a region's directory nodes are down, each replica start there reads etcd, within the existing limit of 100 a second for each server. Before, another region's node answered most.
-  That node names only the holders as sources, as etcd does. A saturated server, and one that has never had a heartbeat, keep the old order.
 
-## Still open
+## Undone: an early read of etcd
 
-All 10 remaining refusals of live viewers began in the fault's first 0.7 s, before the heartbeats were 1.2 s old. The server keeps the location once it has it, and the viewer's next request is served.
-An earlier read of etcd would make every slow directory node add load to etcd, which is [why it waits](bug-replica-start-and-copy-limits.md). A redirect to the token's server would fail for a viewer that has just lost it.
-Neither was tried. By reading, a resume is also refused if the read of etcd and the subscription together take over 0.6 s.
+In 4260ee54, a server without heartbeats made no entry lookup for a resume, and read etcd while it asked other regions' directory nodes. Its 10 remaining refusals of live viewers all began in the fault's first 0.7 s.
 
-**Tests.** `TestCutOffDirectoryNodesReturnAViewerToItsServer`, `TestServerWithoutHeartbeatsReadsEtcdAtOnce` and `TestResumeMakesNoEntryLookupWithoutHeartbeats` fail without the fixes.
-The expected failure is `TestResumeOutlastsAPauseOfAllDirectoryNodes`.
+An independent, model-run test of that change paused only one region's directory node. A nearly full server then refused 23 to 47 of 476 resumes although others had room, against none before.
+Each read that won canceled a hedged call, which counted as a useless hedge, so later lookups reached only the paused node. Not counting canceled calls gave no refusal in one run.
+But 1,200 requests for offline streams also made about 1,180 reads of etcd instead of none, up to the limit of 100 a second for each server.
+
+That load follows a single fault, whereas the refusals need the loss of all directory nodes and a change of server. So the change is undone, and **those refusals are open.** The server keeps the location once it has it, and the viewer's next request is served.
+A redirect to the token's server was not tried, because it fails for a viewer that has just lost that server.
+
+**Tests.** `TestCutOffDirectoryNodesReturnAViewerToItsServer`. The expected failure is `TestResumeOutlastsAPauseOfAllDirectoryNodes`.

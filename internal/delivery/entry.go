@@ -75,10 +75,6 @@ func (s *Session) newOfflineProblem() *api.Problem {
 // routeEntry asks the directory whether this server, which has capacity, should serve
 // the viewer. It returns nil unless the viewer should go to another node.
 func (s *Session) routeEntry(ctx context.Context) *Redirect {
-	// An unanswered lookup would take two thirds of a resume's wait for its replica, and other regions' nodes send no resume away.
-	if s.isResume() && s.service.options.Router.GetContact() == placement.ContactNoHeartbeats {
-		return nil
-	}
 	request := s.newRouteRequest()
 	request.EntryServer, request.CanMove = s.service.options.Self.ID, !s.Policy.KeepsToken
 	if s.hasSlot {

@@ -134,8 +134,7 @@
 //     exists, a viewer returns to its token's server, unless that has no lease or the request has hops=3.
 //   - A directory node is down or paused: Servers ask the next one after 60 ms.
 //   - All of a region's directory nodes are down: Its servers ask the two nearest regions, and then etcd. They keep
-//     their viewers, and serve those that enter at them. Once the heartbeats have stopped, they read etcd at the same
-//     time, and make no lookup for a resume.
+//     their viewers, and serve those that enter at them.
 //
 // The servers of a region that is cut off from two or more others send their viewers to standbys (package delivery).
 // Otherwise, a degraded region that hears no other for 1.5 s is isolated. Its servers give up each viewer at a proof

@@ -58,20 +58,6 @@ func TestDirectoryNodeWithReportsReturnsNoViewerToASilentServer(t *testing.T) {
 	})
 }
 
-func TestServerWithoutHeartbeatsReadsEtcdAtOnce(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		server := f.servers["east-server-0"]
-		time.Sleep(time.Second)
-		f.unreachableServer.Store(server.id)
-		time.Sleep(2 * time.Second)
-		startedAt := time.Now()
-		location, _, err := server.LocateStream(t.Context(), "chess")
-		if elapsed := time.Since(startedAt); err != nil || location.Epoch != 3 || elapsed > 0 {
-			t.Errorf("location = %+v, %v after %v, expected epoch 3 without a delay", location, err, elapsed)
-		}
-	})
-}
-
 func TestServerWithoutHeartbeatsAndEtcdAsksAnotherRegion(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		server := f.servers["east-server-0"]

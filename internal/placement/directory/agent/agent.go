@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -103,7 +102,7 @@ func New(options Options) *Agent {
 		holds:         admissionhold.NewTable(),
 		fallbackCount: promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "bitlark_agent_locate_fallbacks_total",
-			Help: "Stream lookups in etcd while directory nodes were silent.",
+			Help: "Streams located in etcd because no directory node answered.",
 		}),
 	}
 }
@@ -111,24 +110,12 @@ func New(options Options) *Agent {
 // LocateStream returns the location of key and the servers to pull it from, best first. Its
 // error wraps cluster.ErrStreamUnknown if the stream is neither live nor in the window.
 func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (cluster.StreamLocation, []cluster.NodeID, error) {
-	var earlyRead sync.WaitGroup
-	defer earlyRead.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	askContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	askContext, cancelAsk := context.WithCancel(ctx)
-	defer cancelAsk()
 	defer time.AfterFunc(timeouts.PathAllowance, func() { // A join must have time left for etcd.
 		a.waitForSilence(askContext)
-		cancelAsk()
+		cancel()
 	}).Stop()
-	readRecord := sync.OnceValues(func() (metadata.StreamRecord, error) { return a.readRecord(ctx, key) })
-	if a.hasLostHeartbeats() && !a.isSaturated() { // A resume has no time for both in turn.
-		earlyRead.Go(func() {
-			if record, err := readRecord(); err == nil && record.Live {
-				cancelAsk()
-			}
-		})
-	}
 	response, err := a.askForLocation(askContext, string(key), true)
 	if err == nil {
 		// Only this question waits for etcd. If it fails, a read by this server would add to etcd's load.
@@ -142,7 +129,12 @@ func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (clust
 		}
 		return wire.DecodeLocation(response.Location), wire.ConvertIDs[cluster.NodeID](response.Sources), nil
 	}
-	record, readError := readRecord()
+	if waitError := a.fallbacks.Wait(ctx); waitError != nil {
+		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", key, errors.Join(err, waitError))
+	}
+	a.fallbackCount.Inc()
+	stream, _ := cluster.SplitReplicaKey(key)
+	record, readError := a.options.Metadata.GetStream(ctx, stream)
 	if readError != nil {
 		return cluster.StreamLocation{}, nil, fmt.Errorf("locate stream %q: %w", key, errors.Join(err, readError))
 	}
@@ -151,23 +143,6 @@ func (a *Agent) LocateStream(ctx context.Context, key cluster.ReplicaKey) (clust
 	}
 	return record.GetLocation(), []cluster.NodeID{record.Owner.ID, record.Backup.ID}, nil
 }
-
-// readRecord reads the record of key in etcd, within maxFallbackRate.
-func (a *Agent) readRecord(ctx context.Context, key cluster.ReplicaKey) (metadata.StreamRecord, error) {
-	if err := a.fallbacks.Wait(ctx); err != nil {
-		return metadata.StreamRecord{}, err
-	}
-	a.fallbackCount.Inc()
-	stream, _ := cluster.SplitReplicaKey(key)
-	return a.options.Metadata.GetStream(ctx, stream)
-}
-
-// hasLostHeartbeats is false before the first heartbeat, so also in a region without directory nodes.
-func (a *Agent) hasLostHeartbeats() bool {
-	return a.heartbeats.newestAt.Load() != nil && a.GetContact() == placement.ContactNoHeartbeats
-}
-
-func (a *Agent) isSaturated() bool { return a.options.IsSaturated != nil && a.options.IsSaturated() }
 
 // waitForSilence returns once the heartbeats of all directory nodes have stopped, or ctx ends.
 func (a *Agent) waitForSilence(ctx context.Context) {
@@ -224,7 +199,7 @@ func callDirectory[Response any](ctx context.Context, a *Agent, waitsForEtcd boo
 	defer cancel()
 	order := a.getCallOrder()
 	delay, startedAt := a.hedgeDelay.GetDelay(minHedgeDelay), time.Now()
-	if waitsForEtcd || a.uselessHedges.Tokens() < 1 || a.isSaturated() { // Another directory node would be no faster.
+	if waitsForEtcd || a.uselessHedges.Tokens() < 1 || (a.options.IsSaturated != nil && a.options.IsSaturated()) { // Another directory node would be no faster.
 		delay = callTimeout / 2
 	}
 	response, responder, err := wire.CallHedged(ctx, a.pool, order.directories, delay, call)
