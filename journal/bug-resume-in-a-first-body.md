@@ -6,8 +6,11 @@
 
 **Cause.** `getReplicaDeadline` gave the short wait of a resume only to a request with `after`. A viewer has none until a body is complete, so its resume waited for a starting replica for the whole hold, after 2.9 s of silence.
 
-**Fix.** A request of the live route with a token for the same stream gets the short wait too. Switches, HLS sessions and reservations keep the long one.
+**Fix.** A request of the live route with a token for the same stream and `max_stale=2.5`, the Go viewer's default, gets the short wait too. Switches, HLS sessions and reservations keep the long one.
 On processes with both holders paused, such a request was refused after 2.10 s, and now after 0.60 s, like one with `after` (two trials each). With only the owner paused, it gets its segment at once, as before.
+
+**Failed:** the short wait for exact joins too. In an independent, model-run test with 320 ms between regions, 10 of 12 such viewers got only 503 for 21 s, because each retry started a query of over 0.6 s again.
+So a viewer with a lower `max_stale`, or none, still waits 2.1 s.
 
 **Cost.** A viewer with a token but no complete segment gets a refusal and retries, if its new server needs over 0.6 s for a replica.
 

@@ -24,22 +24,31 @@ func TestResumeWaitsForItsReplicaAsLongAsItPrefers(t *testing.T) {
 	}
 }
 
-// A viewer whose server fails in its first body has a token but no after. A channel switch has spent no time on a timeout.
+// A viewer whose server fails in its first body has a token but no after. A channel switch has spent no time on a timeout,
+// and the retry of an exact join would start its query again.
 func TestResumeInAFirstBodyWaitsNoLongerThanAnyOther(t *testing.T) {
-	for isSwitch, expected := range map[bool]time.Duration{false: 600 * time.Millisecond, true: timeouts.HoldTime} {
+	for _, testCase := range []struct {
+		querySuffix string
+		isSwitch    bool
+		expected    time.Duration
+	}{
+		{"&max_stale=2.5", false, 600 * time.Millisecond},
+		{"&max_stale=2.5", true, timeouts.HoldTime},
+		{"", false, timeouts.HoldTime},
+	} {
 		runScenario(t, func(t *testing.T, f *fixture) {
 			otherLink := f.joinViewers("a", 1)[0]
-			request := f.newResumeRequestWithoutSources(t, "")
+			request := f.newResumeRequestWithoutSources(t, testCase.querySuffix)
 			query := request.URL.Query()
 			query.Del(api.QueryAfter)
-			if isSwitch {
+			if testCase.isSwitch {
 				query.Set(api.QueryToken, httptest.NewRequestWithContext(t.Context(), http.MethodGet, otherLink, nil).FormValue(api.QueryToken))
 			}
 			request.URL.RawQuery = query.Encode()
 			response, startedAt := httptest.NewRecorder(), time.Now()
 			f.servers["b"].mux.ServeHTTP(response, request)
-			if actual := time.Since(startedAt); response.Code != http.StatusServiceUnavailable || actual != expected {
-				t.Errorf("response with isSwitch %t = %d after %v, expected 503 after %v", isSwitch, response.Code, actual, expected)
+			if actual := time.Since(startedAt); response.Code != http.StatusServiceUnavailable || actual != testCase.expected {
+				t.Errorf("%+v: response = %d after %v, expected 503", testCase, response.Code, actual)
 			}
 		})
 	}

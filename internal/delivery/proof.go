@@ -157,9 +157,10 @@ func (s *Session) getReplicaDeadline() time.Time {
 }
 
 // continuesLiveStream reports whether a viewer with a token asks api.RouteLive for the stream that it was watching.
-// It has no api.QueryAfter until its first body is complete.
+// It has no api.QueryAfter until its first body is complete. Without the full api.QueryMaxStale, such a request counts as a join:
+// each retry may need a new query of the holders, which can outlast a resume's wait on a long path.
 func (s *Session) continuesLiveStream() bool {
-	return s.after > 0 || !s.Policy.NamesContent && !s.isReservation && !s.isSwitch()
+	return s.after > 0 || s.maxStale == timeouts.MaxFirstProofAge && !s.Policy.NamesContent && !s.isReservation && !s.isSwitch()
 }
 
 // isReleasedByOwnServer reports whether the viewer's own stale server has redirected it, so that it has spent no time on a timeout.
