@@ -37,6 +37,8 @@ The check kept the position 31, charged the age of number 32, and did not count 
 **Fix.** At such a 204, `trackRejoin` advances the position to the previous broadcast's last number, if an upload of the next one has begun. The viewer is served from then on, and its next body is a first body.
 Resetting the position at each refusal would be simpler, but the check ignores a 204 at position 0, so it would no longer report a repeated join that gets only 204s.
 
+An independent review planted 16 s of stale 204s behind a refused upload of the next broadcast, which this fix at first accepted. The previous broadcast's last number must now be available at the 204.
+
 **Test.** `TestRejoinAtTheStartOfABroadcastIsOwedOnlyThatBroadcast`.
 
 ## Runs

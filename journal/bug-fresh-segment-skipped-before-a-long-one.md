@@ -15,4 +15,7 @@ Omitting the duration was considered and not tried: it would add a useless fetch
 
 **Limit,** by reading. If a backlog of segments of at least 2 s is 3 to 3.6 s old, a resume skips a segment that it would get if the replica had it.
 
+**Open.** An independent, model-run test of the fix saw 2 of 8 resumes at a server without a replica skip a segment of 1.2 s of age, with 100 ms each way between regions, and none with 35 ms. By reading, `findSuccessor` ends its fetch after 0.4 s.
+No fix was tried. `TestResumeWaitsForAFreshSuccessorOnALongPath` is the expected failure.
+
 **Test.** `TestResumeFetchesAFreshSuccessorBeforeALongSegment`.

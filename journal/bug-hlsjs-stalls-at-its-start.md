@@ -13,6 +13,6 @@
 
 **Measured.** 0 of 40 hls.js joins stalled, with both commands, silence, `rewind.m3u8` and 29.97 frames a second, against 4 of 8 before. Shaka Player and video.js had 0 of 8 each.
 
-**Cost.** A player that starts exactly at the tag has 0.5 s less latency and buffer with regular segments, and up to 0.8 s less with others.
+**Cost.** A player that starts exactly at the tag has 0.5 s less latency and buffer with regular segments, and up to 0.8 s less with others. In an independent, model-run test, Shaka Player paused for about 0.5 s at its server's crash in 4 of 8 runs, against none before.
 
 **Test.** `TestStartPositionIsBehindTheLeadingAudioOfItsSegment`.

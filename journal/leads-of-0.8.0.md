@@ -57,6 +57,7 @@ None of these was run.
 
 ## Limits of the tests
 
+- `test/blackbox` accepts stale 204s to a first join, unsigned service after a 428, and a 204 for making a stream public without a version. An independent review planted each.
 - The simulator shares the release ages (`timeouts.GetEvacuationWindow`), but not the conditions under which `getReleaseAge` applies them.
 - `TestFileAtAnotherServerIsSavedInTime` covers the delay behind a run without `init.mp4` only after a crash.
 - The ownership simulation's uploads last at most 1 s, so it hardly reaches the silence timeout of long segments.
@@ -68,3 +69,15 @@ These came last, and have no test in CI.
 - A server that forwards an ffmpeg run without `Bitlark-Bitrate` reserves `max-bitrate-mbps` for it. A nearly full one without CPU time started 3 of 9 small runs, against 5 before 861526b3.
 - `test/blackbox` cannot see a late repair, so it reports the refusals that promise 5 permits for one. [Two drops](bug-false-alarms-of-the-black-box-check.md#two-drops-that-remain) were probably those.
 - [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, and untraced drops and unanswered fetches on a nearly full cluster.
+
+Independent, model-run tests of a5c38dce and the fixes after it also saw these, and isolated none.
+
+| Area | Observation |
+|---|---|
+| Uploads | With round trips of 150 ms, a rendition's skip of 10 indexes took 2.7 s to save, and some `DELETE` calls got 503 after 4 s without a fault |
+| | A missing predecessor sometimes gets 503 instead of 409, and after a restore an abandoned segment 503 instead of 410 |
+| Delivery | On an idle cluster, `stale-replica` refused some joins that name a rendition at a broadcast's start, and 3 of 16 resumes at a distant server without a replica |
+| | Two restarts with an empty disk within seconds lose the reserve for the server's former viewers |
+| | After a switch of renditions in a fault, `Delivery.Discontinuity` can be set although the first `OnPart` lacked it |
+| Players | With H.264 intra refresh, the watch page stays at "Joining". With open GOPs, hls.js fails at its join |
+| Reports | Minutes of usage that lost counts under 0.7.0 still appear final after the upgrade. Ten waiting Go viewers briefly counted as 26 |

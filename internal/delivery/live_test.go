@@ -13,6 +13,7 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 	"bitlark.example/bitlark/internal/placement"
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 )
 
@@ -103,6 +104,23 @@ func TestResumeFetchesAFreshSuccessorBeforeALongSegment(t *testing.T) {
 			f.expectSegment(f.expectSegment(link, 2, "").next, 3, "")
 		})
 	}
+}
+
+func TestResumeWaitsForAFreshSuccessorOnALongPath(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		link := replaceServer(f.joinViewers("a", 1)[0], "b")
+		f.servers["b"].isPartitioned.Store(true)
+		f.saveSegment(testStream, testBitrateBps)
+		f.servers["b"].isPartitioned.Store(false)
+		f.saveSegment(testStream, testBitrateBps) // Server b has segments 1 and 3.
+		f.windowDelay.Store(int64(timeouts.PathAllowance + 100*time.Millisecond))
+		response := f.expectStatus(link, http.StatusOK)
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if gap := response.Header().Get(api.HeaderGap); gap != "" {
+				t.Errorf("gap = %q, expected none before a segment that is under 1 s old", gap)
+			}
+		})
+	})
 }
 
 func TestPausedClientGetsNewestSegmentOfStalledBroadcast(t *testing.T) {

@@ -122,11 +122,12 @@ func (f *freshnessValidator) trackRejoin(e *history.Exchange) {
 }
 
 // findPreviousBroadcastEnd returns the last number before the newest broadcast whose uploads had begun at the instant, or 0.
+// An upload before that number was available is a refused one, and does not count.
 func (v *validator) findPreviousBroadcastEnd(stream string, instant time.Duration) uint64 {
 	segments := v.segments[stream]
 	for index := len(segments) - 1; index > 0; index-- {
 		last, first := segments[index-1], segments[index]
-		if startsBroadcast(last, first) && slices.ContainsFunc(v.Exchanges, func(e *history.Exchange) bool {
+		if startsBroadcast(last, first) && last.availableAt <= instant && slices.ContainsFunc(v.Exchanges, func(e *history.Exchange) bool {
 			return e.Kind == history.KindUpload && e.Stream == stream && e.Broadcast == first.upload.Broadcast && e.StartedAt <= instant
 		}) {
 			return last.number

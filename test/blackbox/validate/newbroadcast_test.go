@@ -120,6 +120,16 @@ func TestRejoinAtTheStartOfABroadcastIsOwedOnlyThatBroadcast(t *testing.T) {
 		"204 before the next broadcast":  {stale, func(f *fixture) { f.addRejoin(42.5) }},
 		"204 late in the next broadcast": {stale, func(f *fixture) { f.addRejoin(49.1) }},
 		"204 to a request with after":    {stale, func(f *fixture) { f.addRejoin(42.99).After = 16 }},
+		"refused start during the previous broadcast": {slices.Concat(late, stale), func(f *fixture) {
+			refused := f.addUpload("publish-next0", 409, 0, 24)
+			refused.Broadcast, refused.Index, refused.Problem = "next", 0, "stream-busy"
+			f.addReset(10, "", 20.1, 22.5)
+			f.addResponse(503, "slow-link", 23)
+			for second := 25.0; second < 42.9; second += 2 {
+				f.addResponse(204, "", second)
+			}
+			f.addBody(21, "", 43.1, 45)
+		}},
 		"204 without a refusal": {slices.Concat(late, stale), func(f *fixture) {
 			f.addReset(17, "", 34.1, 36.5)
 			f.addResponse(204, "", 42.99)
