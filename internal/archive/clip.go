@@ -137,10 +137,10 @@ func (r *Recorder) judgeClip(listing client.WindowListing, fetchErr error) (isOv
 	}
 	hasEnded := r.updateClipEnd(listing)
 	last := r.index.getLastEntry()
-	missingErr := cmp.Or(fetchErr, r.checkGaps())
+	missingErr, uncopiedErr := cmp.Or(fetchErr, r.checkGaps()), r.checkUncopiedSegments()
 	if hasTail := c.isEndKnown && getNumber(last) >= c.newestNumber; !hasTail && !c.isAfterEnd(last.ProgramTime.Add(last.Duration)) {
 		missingErr = cmp.Or(missingErr, fmt.Errorf("the window does not show which segments follow segment %d", getNumber(last)))
-	} else if missingErr == nil && last.URI != "" {
+	} else if missingErr == nil && uncopiedErr == nil && last.URI != "" {
 		for _, stored := range r.index.recordings {
 			last := stored.getLastEntry()
 			r.Logger.Info("clip recorded", "playlist", stored.getPath(playlistName),
@@ -152,6 +152,8 @@ func (r *Recorder) judgeClip(listing client.WindowListing, fetchErr error) (isOv
 	switch hasExpired := c.getClusterTime().Sub(c.end) > segment.WindowDuration+liveClipEndDelay; {
 	case !isFinal && !hasExpired:
 		return false, nil
+	case uncopiedErr != nil:
+		return true, fmt.Errorf("the clip is incomplete: %w", errors.Join(missingErr, uncopiedErr))
 	case last.URI == "" && r.omittedNumber != 0:
 		return true, fmt.Errorf("rendition is %q, which no broadcast of that time has", r.Rendition)
 	case last.URI == "" && isFinal:

@@ -39,8 +39,11 @@ func (r *Recorder) copySegments(ctx context.Context, listing client.WindowListin
 		}
 		return r.copySegments(ctx, listing)
 	}
+	for _, listed := range pending {
+		r.uncopiedNumbers[listed.Number] = true
+	}
 	if fetchErr, storeErr = r.fetchSegments(ctx, listing, pending); storeErr == nil {
-		storeErr = r.index.commitChanges(ctx)
+		storeErr = r.commitEntries(ctx)
 	}
 	if storeErr != nil {
 		return nil, storeErr
@@ -54,6 +57,18 @@ func (r *Recorder) copySegments(ctx context.Context, listing client.WindowListin
 		r.index.closeRecordings(listing.Segments[0].Number)
 	}
 	return fetchErr, storeErr
+}
+
+// commitEntries commits the index, and removes the numbers of its entries from uncopiedNumbers.
+func (r *Recorder) commitEntries(ctx context.Context) error {
+	if err := r.index.commitChanges(ctx); err != nil {
+		return err
+	}
+	maps.DeleteFunc(r.uncopiedNumbers, func(number uint64, _ bool) bool {
+		_, stored := r.index.findNeighbors(number)
+		return stored.getNumber() == number
+	})
+	return nil
 }
 
 func (r *Recorder) updateFirstNumber(listing client.WindowListing) {
@@ -121,7 +136,7 @@ func (r *Recorder) fetchSegments(ctx context.Context, listing client.WindowListi
 	var failureTime time.Duration
 	for index, listed := range pending {
 		if index%maxUncommittedCount == 0 || r.failureCounts[listed.Number] > 0 { // A repeated fetch may time out again.
-			if err := r.index.commitChanges(ctx); err != nil {
+			if err := r.commitEntries(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -136,6 +151,7 @@ func (r *Recorder) fetchSegments(ctx context.Context, listing client.WindowListi
 		isOldest := listed.Number == r.firstNumber && r.clip == nil && r.failureCounts[listed.Number] == 0 && len(r.index.recordings) == 0
 		if isOldest && errors.Is(err, client.ErrSegmentExpired) { // The window has moved since the first listing.
 			r.firstNumber++
+			delete(r.uncopiedNumbers, listed.Number)
 			continue
 		}
 		r.failureCounts[listed.Number]++

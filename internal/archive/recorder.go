@@ -55,6 +55,8 @@ type Recorder struct {
 	firstNumber uint64
 	// gaps has the markers that may stand for saved segments, by the number of their entry.
 	gaps map[uint64]string
+	// uncopiedNumbers has each segment that a listing has shown and the archive needs, until its entry is committed.
+	uncopiedNumbers map[uint64]bool
 	// failureCounts has the listed segments whose fetch has failed.
 	failureCounts map[uint64]int
 	// skippedAfter maps a recent number without content in Rendition to the last number with content before it.
@@ -100,12 +102,12 @@ func (r *Recorder) RecordStream(ctx context.Context) error {
 	if err != nil {
 		err = fmt.Errorf("the recording may lack its last segments: %w", err)
 	}
-	return errors.Join(r.checkGaps(), err)
+	return errors.Join(r.checkGaps(), r.checkUncopiedSegments(), err)
 }
 
 func (r *Recorder) readArchive(ctx context.Context) (err error) {
 	if r.gaps == nil {
-		r.gaps, r.failureCounts = make(map[uint64]string), make(map[uint64]int)
+		r.gaps, r.uncopiedNumbers, r.failureCounts = make(map[uint64]string), make(map[uint64]bool), make(map[uint64]int)
 	}
 	if r.index == nil {
 		r.index, err = readIndex(ctx, r.Store, r.Root, r.knownEnd)
@@ -181,6 +183,15 @@ func (r *Recorder) checkGaps() error {
 		ranges = append(ranges, r.gaps[number])
 	}
 	return fmt.Errorf("the recording may lack the segments %s; the count of its gaps is %d", strings.Join(ranges, ", "), len(r.gaps))
+}
+
+// checkUncopiedSegments returns an error that names the range of uncopiedNumbers. No marker may exist for them.
+func (r *Recorder) checkUncopiedSegments() error {
+	numbers := slices.Sorted(maps.Keys(r.uncopiedNumbers))
+	if len(numbers) == 0 {
+		return nil
+	}
+	return fmt.Errorf("listed segments in the range %d-%d were not copied; their count is %d", numbers[0], numbers[len(numbers)-1], len(numbers))
 }
 
 // hasNewestSegment reports whether no segment can have expired after the last entry. The archive has all segments of listing.
