@@ -20,3 +20,6 @@ Each figure is from single runs on real processes.
 **Cost.** A client that polls an offline stream with its token loses its priority when that token expires, as one that does not poll does. Each of its later requests is an admission.
 
 **Tests.** `internal/delivery/blockeddrain_test.go`.
+
+**What remains.** A later independent, model-run test repeated an HLS channel switch every 2 s with a scripted client that never reached the target. It got 34 consecutive 307s, and `bitlark drain` exited with 1 at its timeout of 70 s, in 3 of 3 runs. With a reachable target the drain took 2 s. No stock player was shown to do this.
+By reading, `renewSlot` renews the old stream's slot at each redirect, and `OpenSession` returns before `completeMove`, so no move counts as a return. No fix was tried. `TestRepeatedSwitchCannotBlockADrain` is the expected failure.

@@ -16,3 +16,7 @@
 **Cost.** A player that starts exactly at the tag has 0.5 s less latency and buffer with regular segments, and up to 0.8 s less with others. In an independent, model-run test, Shaka Player paused for about 0.5 s at its server's crash in 4 of 8 runs, against none before.
 
 **Test.** `TestStartPositionIsBehindTheLeadingAudioOfItsSegment`.
+
+**What remains.** A later independent, model-run test published libx264 with its default B-frames at 1 frame a second, in segments of 2 s. All 7 hls.js joins stalled, and the two that ran long enough resumed after 27 s. None stalled from 1.5 frames a second, with segments of 4 s, or with `-bf 0 -pes_payload_size 0`.
+The probable cause is that B-frames delay the video by two more frames: in that encoder's output, the audio behind a keyframe precedes it by 2.0 to 2.3 s. No margin inside a segment of 2 s covers that, and no fix was tried.
+`TestStartHasVideoAtOneFPS` is the expected failure. It compares the start position with that lead and runs no player, so a fix in the cutter must replace it.

@@ -51,3 +51,10 @@ On real processes the recorder now marks `5-100001` and exits with 1.
 **What remains.** A broadcast that starts and is taken down between two polls, or while no recorder runs, is never listed. That is the clip's limit above, and the same test showed it for a restarted stream recorder.
 
 Test: `TestRecorderReportsListedSegmentsThatWereTakenDownBeforeTheirCopy`.
+
+That fix was incomplete. The next independent, model-run test got status 0 on the same schedule for a running clip, with or without a later broadcast, and for `--rendition` if the next broadcast lacked the rendition. Each path inferred completeness from its own evidence.
+Streams and clips now share one rule: the process keeps the number of each listed segment that it needs until its entry is committed, and fails if any remains at its end. The exception is a new archive's oldest segment that has expired at its first fetch.
+On real processes, those four cases now exit with 1 and name the segments 5-8, and with 0 without the takedown.
+The rule adds no marker, and its set is only in memory, because the store may be unwritable. So the limit above applies to each process: a restarted one can exit with 0 without segments that only its predecessor listed.
+
+Tests: `TestRecorderFailsIfAndOnlyIfAListedSegmentIsNotCopied` and `TestNewArchiveNeedsNoSegmentThatExpiresInItsFirstPoll`.

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"bitlark.example/bitlark/internal/access/token"
 	"bitlark.example/bitlark/internal/api"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timeouts"
 	"bitlark.example/bitlark/internal/transport/peer/peertest"
 )
@@ -81,6 +83,26 @@ func TestPlayerThatFollowsNoRedirectCannotBlockADrain(t *testing.T) {
 		if targets, _ := f.requestAsPlayer(signed); len(targets) != 1 || targets[0] != "b" {
 			t.Errorf("the player is redirected to %v, expected its slot at b", targets)
 		}
+	})
+}
+
+func TestRepeatedSwitchCannotBlockADrain(t *testing.T) {
+	runScenario(t, func(t *testing.T, f *fixture) {
+		_, signed := f.requestAsPlayer("")
+		f.saveSegment("other", 1_000_000)
+		f.setRouteTarget("b")
+		f.startDrainOfA()
+		repeatRequest(2*time.Minute, func() {
+			_, err := f.servers["a"].OpenSession(httptest.NewRequest(http.MethodGet, "/", nil), SessionRequest{Stream: "other", Policy: playerPolicy, Token: signed})
+			if _, isRedirect := errors.AsType[*Redirect](err); !isRedirect {
+				t.Fatalf("OpenSession = %v, expected a redirect", err)
+			}
+		})
+		knownissue.ExpectFailure(t, func(t testing.TB) {
+			if slotCount := f.servers["a"].GetLoad().ViewerCount; slotCount != 0 {
+				t.Errorf("server a has %d slots after a drain of 2 minutes, expected 0", slotCount)
+			}
+		})
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bitlark.example/bitlark/internal/segment"
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 )
 
 func TestStartPositionIsBehindTheLeadingAudioOfItsSegment(t *testing.T) {
@@ -28,4 +29,16 @@ func TestStartPositionIsBehindTheLeadingAudioOfItsSegment(t *testing.T) {
 			t.Errorf("%s: expected the start offset %s in:\n%s", name, testCase.expected, playlist)
 		}
 	}
+}
+
+// With libx264's default B-frames at 1 frame a second, a segment's audio precedes its video by 2.0 to 2.3 s.
+func TestStartHasVideoAtOneFPS(t *testing.T) {
+	const segmentDuration, audioLead = 2 * time.Second, 2100 * time.Millisecond
+	infos := []segment.Info{{Number: 1, Duration: segmentDuration}, {Number: 2, Duration: segmentDuration}, {Number: 3, Duration: segmentDuration}}
+	offsetInSegment := (3*segmentDuration - computeStartOffset(infos, segmentDuration)) % segmentDuration
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if offsetInSegment < audioLead {
+			t.Errorf("the start position is %v behind its segment's first audio, expected at least %v, where its video begins", offsetInSegment, audioLead)
+		}
+	})
 }
