@@ -525,7 +525,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-usage-forgets-losses](bug-usage-forgets-losses.md): Usage forgot that a server's share was lost
 - [bug-usage-is-wrong](bug-usage-is-wrong.md): Usage counted viewers twice, and called lossy minutes final
 - [bug-variables-with-digits](bug-variables-with-digits.md): Variables of flags with digits were ignored
-- [bug-variant-files-in-another-directory](bug-variant-files-in-another-directory.md): Variants whose files are in another directory than their playlists saved nothing (partly fixed)
+- [bug-variant-files-in-another-directory](bug-variant-files-in-another-directory.md): Variants whose files are in another directory than their playlists save nothing (open)
 - [bug-variants-differ-in-discontinuity-sequence](bug-variants-differ-in-discontinuity-sequence.md): Variants began one discontinuity sequence at different segments
 - [bug-viewer-misses-discontinuity](bug-viewer-misses-discontinuity.md): The Go viewer delivered a gap or another channel without a marker
 - [bug-viewer-retries](bug-viewer-retries.md): The viewer's retries sustained a packet queue

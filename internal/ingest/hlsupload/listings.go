@@ -24,8 +24,6 @@ const (
 // listing is one entry of a media playlist.
 type listing struct {
 	fileName
-	// referencedName has the directories of the URI, which name omits. The upload has either, because -hls_base_url can name a CDN.
-	referencedName string
 	// playlist and section are file names. section is empty for MPEG-TS.
 	playlist, initSection string
 	// duration is 0 if it is malformed, or an integer, which RFC 8216 4.3.2.1 defines as rounded.
@@ -58,7 +56,7 @@ func findEntry(entries []listing, name string) int {
 func (r *run) findListing(name string) listing {
 	matched, _, isMatched := r.matchFileName(name)
 	for _, entries := range r.listings.byPlaylist {
-		index := slices.IndexFunc(entries, func(entry listing) bool { return entry.name == name || entry.referencedName == name })
+		index := findEntry(entries, name)
 		if index < 0 {
 			continue
 		}

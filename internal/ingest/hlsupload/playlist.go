@@ -57,7 +57,6 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 		case isEntry && line != "" && line[0] != '#':
 			previous := next.fileName
 			next.fileName, next.unusedIndexCount, isEntry = parseFileName(resolveName(name, line)), 0, false
-			next.referencedName = resolveReference(name, line)
 			if previous.pattern != "" && next.index > previous.index {
 				next.unusedIndexCount = next.index - previous.index - 1
 			}
@@ -74,13 +73,7 @@ func parsePlaylist(name, text string) (parsed playlist, err error) {
 // resolveName returns the last path element of uri in the directory of the playlist, or "" if no request can have that name.
 func resolveName(playlistName, uri string) string {
 	uri, _, _ = strings.Cut(uri, "?")
-	return resolveReference(playlistName, path.Base(uri))
-}
-
-// resolveReference returns the path of uri relative to the directory of the playlist, or "" if it is malformed or too long.
-func resolveReference(playlistName, uri string) string {
-	uri, _, _ = strings.Cut(uri, "?")
-	name, err := url.PathUnescape(uri)
+	name, err := url.PathUnescape(path.Base(uri))
 	if err != nil || len(name) > maxFileNameBytes {
 		return ""
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
-	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -121,12 +120,6 @@ func selectClosestVariant(name string, variants ...metadata.EncoderRendition) me
 
 // describeVariant returns what the entry tells about its variant, which has its name among known.
 func (l listing) describeVariant(known []metadata.EncoderRendition) metadata.EncoderRendition {
-	isInReferencedDirectory := func(other metadata.EncoderRendition) bool {
-		return other.FilePrefix != "" && path.Dir(other.FilePrefix) == path.Dir(l.referencedName)
-	}
-	if l.referencedName != "" && slices.ContainsFunc(known, isInReferencedDirectory) { // Files without a playlist have shown their directory.
-		l.name = l.referencedName
-	}
 	variant := metadata.EncoderRendition{Playlist: l.playlist, InitSection: l.initSection}
 	if prefix, found := strings.CutSuffix(getStem(l.name), strconv.FormatUint(l.sequence, 10)); found {
 		// By default the playlist's name is the prefix. In other names, several zeros pad the number.
@@ -168,10 +161,6 @@ func (r *run) matchFileName(name string) (matched metadata.EncoderRendition, ind
 	for _, entries := range r.listings.byPlaylist {
 		last := entries[len(entries)-1]
 		listed, newest = append(listed, last.describeVariant(known)), max(newest, int64(last.getIndex(known)))
-		if last.referencedName != last.name {
-			last.name = last.referencedName
-			listed = append(listed, last.describeVariant(known))
-		}
 	}
 	for _, variant := range slices.Concat(known, listed) {
 		if position := findRendition(known, variant.Name); position < 0 || known[position].FirstStem == "" {

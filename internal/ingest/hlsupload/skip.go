@@ -86,6 +86,5 @@ func measureSegment(body []byte) media.Timing {
 }
 
 func newUnlistedProblem(fileName string) error {
-	return api.NewInvalidRequest("file %.60q is in no playlist and does not follow the last saved file, so it may belong to a second variant; "+
-		"send each variant's playlist, and name the files' directory in -hls_base_url", fileName)
+	return api.NewInvalidRequest("file %.60q is in no playlist and does not follow the last saved file, so it may belong to a second variant; send each variant's playlist", fileName)
 }
