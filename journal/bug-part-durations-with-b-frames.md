@@ -27,6 +27,15 @@ A part ends at the lower of the elapsed decode time and the elapsed presentation
 Each input kept its total duration and its bytes. In sessions of 30 s, Shaka Player (25, 30 and 60 frames/s), hls.js and the watch page (25 and 30) paused for at most 0.2 s.
 The differential test passed 200 seeds. The report's freeze across a timestamp wrap was not repeated in a player; that input's parts now last 0.4 s too.
 
-## Test
+**Cost.** In an independent, model-run test, a fall from 30 frames/s to 1 with B-frames gave a part of 2.0 s instead of 1.17 s, which raises `PART-TARGET`.
 
-`TestPartsWithBFramesLastAsLongAsTheirFrames` fails without the fix. `TestStillPictureKeepsItsDuration` checks the sum.
+## Fractional frame rates
+
+That test also saw Shaka Player frozen for 6 to 13 s of 30 at 23.976 and 29.97 frames/s, as before the fix, and also over SRT and without B-frames. A playlist listed parts of 0.4004 s as 0.400, and the error added up within a segment.
+Durations now have microseconds, and `PART-TARGET` is rounded up. One session at each rate then stalled for under 0.05 s. Each listed part costs three more bytes.
+
+With variable frame rates, Shaka Player was frozen for 6 to 17 s of 28 before this second change, and 23 to 26 s before both. That is not traced, and has no test.
+
+## Tests
+
+`TestPartsWithBFramesLastAsLongAsTheirFrames` fails without the fix. `TestStillPictureKeepsItsDuration` checks the sum, and `TestPartDurationsAddUpAtFractionalFrameRates` the listed digits.

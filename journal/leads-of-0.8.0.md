@@ -80,4 +80,6 @@ Independent, model-run tests of a5c38dce and the fixes after it also saw these, 
 | | Two restarts with an empty disk within seconds lose the reserve for the server's former viewers |
 | | After a switch of renditions in a fault, `Delivery.Discontinuity` can be set although the first `OnPart` lacked it |
 | Players | With H.264 intra refresh, the watch page stays at "Joining". With open GOPs, hls.js fails at its join |
+| | Shaka Player [freezes](bug-part-durations-with-b-frames.md#fractional-frame-rates) on `low-latency.m3u8` at variable frame rates |
+| Recorder | With `--rendition`, it can exit with 1 and name a gap although nothing is missing, after a broadcast without that rendition and a takedown |
 | Reports | Minutes of usage that lost counts under 0.7.0 still appear final after the upgrade. Ten waiting Go viewers briefly counted as 26 |

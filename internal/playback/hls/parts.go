@@ -50,7 +50,7 @@ func listParts(snapshot *replica.Snapshot, infos []segment.Info, maxAge, minTarg
 	var age time.Duration
 	addPart := func(part segment.PartInfo) {
 		age += part.Duration
-		listed.target = max(listed.target, minTarget, part.Duration.Round(time.Millisecond), time.Millisecond)
+		listed.target = max(listed.target, minTarget, (roundPartDuration(part) + time.Millisecond - 1).Truncate(time.Millisecond), time.Millisecond)
 	}
 	if listed.open = snapshot.GetOpenSuccessor(); listed.open != nil {
 		for _, part := range listed.open.Parts {
@@ -141,8 +141,13 @@ func (l partList) appendRenditionReports(playlist []byte, newest segment.Info, n
 	return playlist
 }
 
+// roundPartDuration returns the listed duration of part. Shaka Player freezes if rounding errors add up, as milliseconds do at 29.97 frames/s.
+func roundPartDuration(part segment.PartInfo) time.Duration {
+	return part.Duration.Round(time.Microsecond)
+}
+
 func appendPart(playlist []byte, parent *segment.Info, part segment.PartInfo, names fileNames) []byte {
-	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.3f,URI=\"%s%d.%d%s\"", part.Duration.Round(time.Millisecond).Seconds(), names.prefix, parent.Number, part.Index, names.suffix)
+	playlist = fmt.Appendf(playlist, "#EXT-X-PART:DURATION=%.6f,URI=\"%s%d.%d%s\"", roundPartDuration(part).Seconds(), names.prefix, parent.Number, part.Index, names.suffix)
 	if parent.HasGapTag() {
 		playlist = append(playlist, ",GAP=YES"...)
 	} else if part.IsIndependent {

@@ -84,13 +84,13 @@ func TestLowLatencyPlaylistListsSavedPartsAndHintsTheNext(t *testing.T) {
 #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.500
 #EXT-X-PART-INF:PART-TARGET=0.500
 #EXT-X-START:TIME-OFFSET=-0.500
-#EXT-X-PART:DURATION=0.500,URI="1.0.ts",INDEPENDENT=YES
-#EXT-X-PART:DURATION=0.500,URI="1.1.ts"
+#EXT-X-PART:DURATION=0.500000,URI="1.0.ts",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.500000,URI="1.1.ts"
 #EXTINF:1.000,
 1.ts
 #EXT-X-DISCONTINUITY
-#EXT-X-PART:DURATION=0.500,URI="2.0.ts",INDEPENDENT=YES
-#EXT-X-PART:DURATION=0.500,URI="2.1.ts"
+#EXT-X-PART:DURATION=0.500000,URI="2.0.ts",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.500000,URI="2.1.ts"
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="2.2.ts"
 `
 	if actual := f.sendGet(playlistURL).Body.String(); actual != expected {
@@ -202,5 +202,17 @@ func TestLowLatencySessionOfMP4StartsWithThreeSegments(t *testing.T) {
 		if expected := fmt.Sprintf("/%d/east/media.m3u8?part_target=500", expectedFirst); !strings.Contains(entry, expected) {
 			t.Errorf("entry of %s = %s, expected a URL that ends with %s", contentType, entry, expected)
 		}
+	}
+}
+
+func TestPartDurationsAddUpAtFractionalFrameRates(t *testing.T) {
+	part := segment.PartInfo{Duration: 12 * 1001 * time.Second / 30000}
+	parent := &segment.Segment{Info: segment.Info{Number: 1}, Parts: []segment.PartInfo{part}}
+	if line := string(appendPart(nil, &parent.Info, part, fileNames{})); !strings.HasPrefix(line, "#EXT-X-PART:DURATION=0.400400,") {
+		t.Errorf("line = %q, expected a duration of 0.4004 s", line)
+	}
+	snapshot := &replica.Snapshot{Segments: []*segment.Segment{parent}}
+	if actual := listParts(snapshot, []segment.Info{parent.Info}, time.Hour, 0).target; actual != 401*time.Millisecond {
+		t.Errorf("PART-TARGET = %v, expected 401ms, which the part does not exceed", actual)
 	}
 }
