@@ -300,6 +300,7 @@ func startFixture(t testing.TB) *fixture {
 		parts := strings.Split(id, "-")
 		members = append(members, cluster.Member{
 			ID: cluster.NodeID(id), Region: parts[0], Role: cluster.Role(parts[1]), PublicURL: "http://" + id, CapacityBps: capacityBps, Live: true,
+			BootID: initialBootID,
 		})
 	}
 	fabric := peertest.NewFabric(members...)

@@ -8,8 +8,11 @@ import (
 	"bitlark.example/bitlark/internal/cluster"
 )
 
-// restartedBootID differs from the BootID of the fixture's members.
-const restartedBootID = 2
+const (
+	// initialBootID is the BootID of the fixture's members. It is not 0, so that a session that loses its bootID differs from it.
+	initialBootID   = 1
+	restartedBootID = 2
+)
 
 func TestServerWithAnEmptyDiskKeepsCapacityForItsFormerViewers(t *testing.T) {
 	for name, testCase := range map[string]struct {
