@@ -1,7 +1,7 @@
 # With `-http_persistent 1`, a slow response loses ffmpeg's files
 
 **Found by** two failures of `TestEncodersSupplyRenditions` on starved cores, in [a search for flaky tests](bug-flaky-ingress-and-site-tests.md). In both, the broadcast of `hls-persistent` stayed live.
-Two bugs were reproduced afterwards. The first is fixed, and the second open. The logs of those runs do not prove which one they had, but one has no rejection, which only the first explains.
+Two bugs were reproduced afterwards. The first is fixed for small files, and the second open. The logs of those runs do not prove which one they had, but one has no rejection, which only the first explains.
 
 The measurements used that test's ffmpeg 5.1 commands on real processes, started at successive offsets from one SIGSTOP. A run lasts 7 s, and sends files at 2, 4, 6 and 7 s.
 
@@ -23,7 +23,10 @@ ffmpeg 9 lost its end too, in one run. The [loss over HTTPS](bug-ffmpeg-persiste
 The delay that suffices is about the duration of the last file, so it is shorter for a shorter one.
 
 **Fix.** `connection.Write` reports success after EPIPE or ECONNRESET, on a connection of `mayPipelineUploads`. Linux still delivers the received bytes after the reset.
-It has had no independent test. By reading, it cannot save bytes that were still in ffmpeg's socket, which larger files make probable.
+In an independent, model-run test with pauses of 2 s or more, no run of 32 at up to 1.5 Mbit/s lost a file. Before, 6 of 16 at 100 kbit/s did.
+
+**Open for large files.** At 4 Mbit/s, 3 of 8 runs still lost their last file and their end, against 4 of 8 before. Its body was truncated at 196 to 661 kB.
+A node reads nothing while a handler waits, so the rest stays in ffmpeg's closed socket, which the next response resets. Reading ahead was not tried. `TestLargePipelinedUploadOutlastsItsSender` is the expected failure.
 
 **Test.** `TestPipelinedUploadsOutlastTheirSender`. Before the fix, 2 of 4 requests were served.
 

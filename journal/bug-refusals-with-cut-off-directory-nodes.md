@@ -40,7 +40,9 @@ An independent, model-run test of that change paused only one region's directory
 Each read that won canceled a hedged call, which counted as a useless hedge, so later lookups reached only the paused node. Not counting canceled calls gave no refusal in one run.
 But 1,200 requests for offline streams also made about 1,180 reads of etcd instead of none, up to the limit of 100 a second for each server.
 
-That load follows a single fault, whereas the refusals need the loss of all directory nodes and a change of server. So the change is undone, and **those refusals are open.** The server keeps the location once it has it, and the viewer's next request is served.
+That load follows a single fault, whereas the refusals need the loss of all directory nodes and a change of server. So the change is undone, and **those refusals are open.** A repetition at the same server within 3 s is served.
+A later test paused all directory nodes and then killed a server. Of 12 viewers that tried their nodes in turn, 5 resumed after 17 to 22 s in one run, and 4 had nothing after 35 s in another, as at a5c38dce. With the early read all resumed within 0.3 s. `bitlark watch` missed nothing in any run.
+So the change is worth another attempt, with canceled calls not counted and an early read only for a resume.
 A redirect to the token's server was not tried, because it fails for a viewer that has just lost that server.
 
 **Tests.** `TestCutOffDirectoryNodesReturnAViewerToItsServer`. The expected failure is `TestResumeOutlastsAPauseOfAllDirectoryNodes`.

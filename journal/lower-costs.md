@@ -52,8 +52,10 @@ The later changes, huge pages among them, are not visible beyond the noise betwe
 | becdeae6 | 216, 215, 610 (11; invalid) | 217, 216, 913 (11; invalid) | 0.24; 0.27 to 0.29 |
 | e51e83c8 | 217 (2.9), 232 (4.4), 217 (0) | 673 (3.6; invalid), 318 (3.4), 217 (3.0) | 0.23 to 0.26; 0.30 to 0.33 |
 | e51e83c8, with HLS | 302 (0.1), 6,262 (1.4; invalid), 287 (0.1) | 13,299 (5.4; invalid), 4,589 (2.4; invalid), 305 (0) | 0.36 to 0.39; 0.38 to 0.46 |
+| a5c38dce | 217, 217, 1,280 (9; invalid) | 217, 217, 389 (1.5) | Not recorded |
+| 18a19374 | 217 (0), 216 (0), 217 (0) | 218 (0.2), 216 (0), 216 (0) | 0.23 to 0.24; 0.26 to 0.30 |
 
-The new builds had no violation, except 10 and 59 in the invalid runs of 29b35bf1, and 33 and 3,646 in the second pair of e51e83c8. The three worst runs of 03ac1ae5 had 15,320, 4,805 and 3,905.
+The new builds had no violation, except 358 in the invalid run of a5c38dce, 10 and 59 in the invalid runs of 29b35bf1, and 33 and 3,646 in the second pair of e51e83c8. The three worst runs of 03ac1ae5 had 15,320, 4,805 and 3,905.
 The fixes from 29b35bf1 to 33777896, which avoid slow servers and share connections and links, cost no join time. A server took about 0.02 cores more, and the release 0.01 more on that machine.
 The runs of e51e83c8 show no cost in join time either, but only one was undisturbed. What the fixes since 03ac1ae5 did cost, in [alternating runs](../docs/performance.md): 8% of a core's lookups,
 3 to 5% of an ingress's CPU time, 11 to 14 MiB of a server with 1,500 viewers, and probably 40 ms of the watch page's latency, which varied by more than that in the release. None is traced to a commit.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"bitlark.example/bitlark/internal/testkit/knownissue"
 	"bitlark.example/bitlark/internal/timing"
 )
 
@@ -55,4 +56,43 @@ func TestPipelinedUploadsOutlastTheirSender(t *testing.T) {
 	if count := countServedUploads(t, uploadCount, true); count != uploadCount {
 		t.Errorf("%d uploads of a disconnected client are served, expected %d", count, uploadCount)
 	}
+}
+
+// The part of a body that exceeds the receive window stays in the sender's closed socket, which the first response resets.
+func TestLargePipelinedUploadOutlastsItsSender(t *testing.T) {
+	const bodySize = 512 << 10
+	var receivedSize atomic.Int64
+	accepted, mayRespond := make(chan *connection, 1), make(chan struct{})
+	server := startServer(t, "http", func(writer http.ResponseWriter, request *http.Request) {
+		if c := getConnection(request.Context()); request.ContentLength == 1 {
+			accepted <- c
+			<-mayRespond
+		} else {
+			for !isReset(c.socket) && timing.SleepFor(t.Context(), time.Millisecond) {
+			}
+			size, _ := io.Copy(io.Discard, request.Body)
+			receivedSize.Store(size)
+		}
+		writer.WriteHeader(http.StatusNoContent)
+	})
+	socket, err := net.Dial("tcp", server.listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	const upload = "PUT / HTTP/1.1\r\nHost: node\r\nUser-Agent: Lavf\r\nContent-Length: %d\r\n\r\n%s"
+	fmt.Fprintf(socket, upload, 1, "a")
+	c := <-accepted
+	_ = socket.SetWriteDeadline(time.Now().Add(10 * time.Second)) // The socket is open.
+	_, err = fmt.Fprintf(socket, upload, bodySize, strings.Repeat("a", bodySize))
+	socket.Close()
+	close(mayRespond)
+	c.server.open.Wait()
+	if err != nil {
+		t.Skipf("the socket's buffers do not hold %d bytes: %v", bodySize, err)
+	}
+	knownissue.ExpectFailure(t, func(t testing.TB) {
+		if actual := receivedSize.Load(); actual != bodySize {
+			t.Errorf("the handler has read %d bytes, expected %d", actual, bodySize)
+		}
+	})
 }
