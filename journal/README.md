@@ -393,6 +393,7 @@ describes the present. `go test ./test/docs -update` generates this index.
 - [bug-pem-and-sighup](bug-pem-and-sighup.md): A damaged chain replaced a working one, and SIGHUP killed nodes
 - [bug-pes-packet-is-not-a-picture](bug-pes-packet-is-not-a-picture.md): The demultiplexer took each PES packet for one picture
 - [bug-pipes-use-reserved-files](bug-pipes-use-reserved-files.md): Cached pipes could take all files that the connection limit reserves
+- [bug-playbin3-aborts-at-a-filler](bug-playbin3-aborts-at-a-filler.md): `playbin3` aborted at a jump that lost no time
 - [bug-players-late-after-a-backlog](bug-players-late-after-a-backlog.md): HLS players of a full server stayed late after a stall
 - [bug-players-stop-at-a-jump](bug-players-stop-at-a-jump.md): `playbin3` stopped, and Shaka Player paused, at a jump of the media sequence numbers
 - [bug-playlist-after-a-new-default-rendition](bug-playlist-after-a-new-default-rendition.md): A playlist fails when its rendition becomes the default one after a restart

@@ -1,6 +1,6 @@
 # Open leads of 0.8.0 without a test
 
-These are known only by reading the code, or from one run or series, at commits between 5684432c and 7eb24935. None has an expected failure, and none was repeated for this entry.
+These are known only by reading the code, or from one run or series, at commits between 5684432c and 18a19374. None has an expected failure, and none was repeated for this entry.
 Each needs a reproduction or a refutation. The [known issues](../docs/known-issues.md) have the open bugs with a test, and [another entry](bug-untraced-observations.md) the older observations.
 
 ## Observed
@@ -68,7 +68,7 @@ These came last, and have no test in CI.
 
 - A server that forwards an ffmpeg run without `Bitlark-Bitrate` reserves `max-bitrate-mbps` for it. A nearly full one without CPU time started 3 of 9 small runs, against 5 before 861526b3.
 - `test/blackbox` cannot see a late repair, so it reports the refusals that promise 5 permits for one. [Two drops](bug-false-alarms-of-the-black-box-check.md#two-drops-that-remain) were probably those.
-- [The final check](independent-check-of-0.8.0.md) has refusals while all directory nodes are cut off, and untraced drops and unanswered fetches on a nearly full cluster.
+- Runs of [the final check](independent-check-of-0.8.0.md) on a nearly full cluster left [further observations](bug-drops-on-a-nearly-full-cluster.md#other-observations-of-these-runs).
 
 Independent, model-run tests of a5c38dce and the fixes after it also saw these, and isolated none.
 

@@ -14,6 +14,9 @@ import (
 const (
 	fillerCount    = 2
 	fillerDuration = time.Millisecond
+	// minFillerDelay separates a filler's date from the end of the segment before the jump. Within 20 ms, playbin3 takes the filler
+	// for that segment's successor, and repeats its request until it aborts.
+	minFillerDelay = 30 * time.Millisecond
 	// fillerInfix follows the number in a filler's URI. A player that ignores EXT-X-GAP gets 404 for it without a read.
 	fillerInfix = ".gap"
 )
@@ -34,6 +37,9 @@ func (i *streamIndex) prependFillers(path sessionPath, infos []segment.Info) []s
 	var distance uint64
 	if previous, isKnown := i.segments[first.PreviousNumber]; isKnown {
 		distance = first.GetMediaSequence() - previous.GetMediaSequence()
+		if previous.ProgramTimeNanos != 0 { // Only the fillers get this date.
+			first.ProgramTimeNanos = max(first.ProgramTimeNanos, previous.ProgramTimeNanos+int64(previous.Duration+minFillerDelay+fillerCount*fillerDuration))
+		}
 	} else if first.PreviousNumber < max(path.firstNumber, infos[len(infos)-1].WindowStart, i.expiredBelow) {
 		distance = first.Number - first.PreviousNumber
 	}
