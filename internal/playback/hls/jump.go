@@ -25,7 +25,7 @@ func isFiller(info segment.Info) bool { return info.IsGap && info.Duration == fi
 
 // needsFillers reports whether request is from GStreamer or a script. Other players pass a jump without fillers, and some would fetch them.
 func needsFillers(request *http.Request) bool {
-	return isBrowserScript(request) || strings.HasPrefix(request.UserAgent(), "GStreamer")
+	return isBrowserScript(request) || isGStreamer(request)
 }
 
 // prependFillers returns infos, which are the segments of a live playlist of path, with fillers if the session has had a jump to the first.
@@ -37,7 +37,7 @@ func (i *streamIndex) prependFillers(path sessionPath, infos []segment.Info) []s
 	var distance uint64
 	if previous, isKnown := i.segments[first.PreviousNumber]; isKnown {
 		distance = first.GetMediaSequence() - previous.GetMediaSequence()
-		if previous.ProgramTimeNanos != 0 { // Only the fillers get this date.
+		if path.isGStreamer && previous.ProgramTimeNanos != 0 { // Only the fillers get this date.
 			first.ProgramTimeNanos = max(first.ProgramTimeNanos, previous.ProgramTimeNanos+int64(previous.Duration+minFillerDelay+fillerCount*fillerDuration))
 		}
 	} else if first.PreviousNumber < max(path.firstNumber, infos[len(infos)-1].WindowStart, i.expiredBelow) {
@@ -63,4 +63,8 @@ func buildFiller(next segment.Info, distance uint64) segment.Info {
 		filler.ProgramTimeNanos = next.ProgramTimeNanos - int64(distance)*fillerDuration.Nanoseconds()
 	}
 	return filler
+}
+
+func isGStreamer(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "GStreamer")
 }

@@ -47,13 +47,15 @@ func TestTwoFillersPrecedeAJumpUntilThePlaylistSlides(t *testing.T) {
 	}
 }
 
-func TestFillersDoNotContinueTheDateOfTheSegmentBeforeAJump(t *testing.T) {
+func TestOnlyGStreamerGetsFillersDatedAfterTheSegmentBeforeAJump(t *testing.T) {
 	f := newFixture(t)
 	f.saveSegments(1, func(previous *segment.Segment) { previous.ProgramTimeNanos = 3e9 })
 	f.saveSegments(1, jumpToNumber1000) // Its date is the end of the previous segment.
 	requireLines(t, f.fetchPlaylistAs(userAgentGStreamer, 1),
 		`.*:05.030Z\n#EXT-X-GAP\n#EXTINF:0.001,\n998.gap.ts\n.*:05.031Z\n#EXT-X-GAP\n#EXTINF:0.001,\n999.gap.ts`,
 		`999.gap.ts\n.*:05.000Z\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n1000.ts`)
+	// Shaka Player stops if the dates go back. Both sessions have the same numbers, so they must not share a playlist.
+	requireLines(t, f.fetchPlaylistAs(userAgentChromium, 1), `.*:04.998Z\n#EXT-X-GAP\n#EXTINF:0.001,\n998.gap.ts\n.*:04.999Z`)
 }
 
 func TestOnlyASessionThatPassesAJumpAndNeedsFillersGetsThem(t *testing.T) {

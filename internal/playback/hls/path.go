@@ -48,6 +48,8 @@ type sessionPath struct {
 	isChromium bool
 	// needsFillers is true for a player that passes a jump of the media sequence numbers only with fillers.
 	needsFillers bool
+	// isGStreamer is true for the player whose fillers need minFillerDelay.
+	isGStreamer bool
 	// query is that of the request, and read-only.
 	query url.Values
 }
@@ -101,6 +103,7 @@ func parseSessionPath(request *http.Request, signer *token.Signer) (sessionPath,
 	path.startNumber, path.isChromium = parseQueryNumber(path.query, queryStartNumber, 64), isChromiumPlayer(request)
 	path.partTarget = parsePartTarget(path.query)
 	path.needsFillers = needsFillers(request)
+	path.isGStreamer = isGStreamer(request)
 	return path, claims, nil
 }
 

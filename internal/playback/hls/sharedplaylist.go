@@ -12,6 +12,7 @@ type playlistKey struct {
 	targetDuration, partTarget          time.Duration
 	hasEnded, canBlockReload            bool
 	rendition, reportQuery              string
+	firstProgramTimeNanos               int64
 }
 
 // formatSharedPlaylist is formatMediaPlaylist, once for all sessions with the same playlist. The result is read-only.
@@ -21,7 +22,7 @@ func (c *catalog) formatSharedPlaylist(path sessionPath, listed mediaPlaylist, c
 	}
 	key := playlistKey{
 		listed.infos[0].Number, listed.infos[len(listed.infos)-1].Number, listed.parts.open.GetNumber(), len(listed.parts.whole), listed.parts.countOpenParts(),
-		listed.targetDuration, listed.parts.target, listed.hasEnded, canBlockReload, listed.rendition, listed.parts.reportQuery,
+		listed.targetDuration, listed.parts.target, listed.hasEnded, canBlockReload, listed.rendition, listed.parts.reportQuery, listed.infos[0].ProgramTimeNanos,
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -82,6 +82,9 @@ func TestLargePipelinedUploadOutlastsItsSender(t *testing.T) {
 	const upload = "PUT / HTTP/1.1\r\nHost: node\r\nUser-Agent: Lavf\r\nContent-Length: %d\r\n\r\n%s"
 	fmt.Fprintf(socket, upload, 1, "a")
 	c := <-accepted
+	if err := c.Conn.(interface{ SetReadBuffer(size int) error }).SetReadBuffer(bodySize / 8); err != nil { // The host's default may hold the body.
+		t.Error(err)
+	}
 	_ = socket.SetWriteDeadline(time.Now().Add(10 * time.Second)) // The socket is open.
 	_, err = fmt.Fprintf(socket, upload, bodySize, strings.Repeat("a", bodySize))
 	socket.Close()
